@@ -20,9 +20,18 @@ const Any = "any"
 // that the user was shown, and a program needs one for each, so it does not follow the program into a VPN.
 type confirmation struct {
 	Program string `json:"program"`
+	Peer    string `json:"peer,omitempty"`
 	Doubt   doubt  `json:"doubt"`
 	// Prefixes has IPv6 addresses by their /64, since a machine changes the rest by itself.
 	Prefixes []netip.Prefix `json:"prefixes"`
+}
+
+// isFor goes by the peer ID where there is one, since the name of a program elsewhere has an IP that changes hands.
+func (c confirmation) isFor(s source) bool {
+	if s.Peer != "" {
+		return c.Peer == s.Peer
+	}
+	return c.Program == s.Program
 }
 
 // A Program is one that has leases, and what becomes of them.
@@ -119,29 +128,31 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 	if !r.footing.isWithin(prefixes) {
 		return invalid("the node is seen at %v, and each of those must be named", r.footing.addresses())
 	}
-	for _, d := range r.doubtsToConfirm(program) {
-		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
-			return c.Program == program && c.Doubt == d
-		})
-		r.state.Confirmations = append(r.state.Confirmations, confirmation{program, d, prefixes})
+	for _, id := range r.sourcesMeantBy(program) {
+		s := r.state.Sources[id]
+		for _, d := range r.verdicts[id].doubts {
+			r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
+				return c.isFor(s) && c.Peer == s.Peer && c.Doubt == d
+			})
+			r.state.Confirmations = append(r.state.Confirmations, confirmation{program, s.Peer, d, prefixes})
+		}
 	}
 	r.file.save(r.state)
 	r.review()
 	return nil
 }
 
-// doubtsToConfirm returns those that the user answers by naming a program. If one of that name is in a VPN of its own
+// sourcesMeantBy returns those that the user confirms by naming a program. If one of that name is in a VPN of its own
 // and another is withheld outside any, the user is taken to mean only the second.
-func (r *Rule) doubtsToConfirm(program string) []doubt {
-	var all, outside []doubt
+func (r *Rule) sourcesMeantBy(program string) []string {
+	var all, outside []string
 	for id, s := range r.state.Sources {
 		if s.Program != program {
 			continue
 		}
-		doubts := r.verdicts[id].doubts
-		all = withAll(all, doubts...)
-		if r.evidence[id].own != inVPN && len(r.state.unanswered(program, doubts, r.footing)) > 0 {
-			outside = withAll(outside, doubts...)
+		all = append(all, id)
+		if r.evidence[id].own != inVPN && len(r.state.unanswered(s, r.verdicts[id].doubts, r.footing)) > 0 {
+			outside = append(outside, id)
 		}
 	}
 	if len(outside) > 0 {
@@ -155,18 +166,32 @@ func (r *Rule) Revoke(ctx context.Context, name string) error {
 	r.mu.Lock()
 	program, err := r.resolve(name)
 	if err == nil {
-		isIts := func(c confirmation) bool { return c.Program == program }
-		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, isIts)
-		for id, s := range r.state.Sources {
-			if s.Program == program {
-				r.state.change(id, func(p *past) { p.At = nil }) // So its records do not stay while there is a doubt.
-			}
-		}
+		r.state.revoke(program)
 		r.file.save(r.state)
 		r.review()
 	}
 	r.mu.Unlock()
 	return cmp.Or(err, r.file.wait(ctx))
+}
+
+// revoke also covers the other names that the program's peer IDs have had.
+func (s *state) revoke(program string) {
+	peers := map[string]bool{}
+	for _, from := range s.Sources {
+		peers[from.Peer] = peers[from.Peer] || from.Program == program
+	}
+	for _, c := range s.Confirmations {
+		peers[c.Peer] = peers[c.Peer] || c.Program == program
+	}
+	delete(peers, "")
+	s.Confirmations = slices.DeleteFunc(s.Confirmations, func(c confirmation) bool {
+		return c.Program == program || peers[c.Peer]
+	})
+	for id, from := range s.Sources {
+		if from.Program == program || peers[from.Peer] {
+			s.change(id, func(p *past) { p.At = nil }) // So its records do not stay while there is a doubt.
+		}
+	}
 }
 
 // resolve returns the program that has a name, which may lack its @ ending if no other begins the same.
@@ -194,10 +219,10 @@ func (r *Rule) resolve(name string) (string, error) {
 }
 
 // unanswered returns those of some doubts for which the user has not confirmed a program at the node's addresses.
-func (s *state) unanswered(program string, doubts []doubt, f footing) []doubt {
+func (s *state) unanswered(from source, doubts []doubt, f footing) []doubt {
 	return slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool {
 		return slices.ContainsFunc(s.Confirmations, func(c confirmation) bool {
-			return c.Program == program && c.Doubt == d && f.isWithin(c.Prefixes)
+			return c.isFor(from) && c.Doubt == d && f.isWithin(c.Prefixes)
 		})
 	})
 }

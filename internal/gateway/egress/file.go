@@ -48,18 +48,21 @@ func readState(path string) (state, error) {
 	} else if err != nil {
 		return s, err
 	}
+	s.Pasts = nil // An earlier format is known by lacking them.
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if s.Pasts == nil {
+		s.migrate()
 	}
 	if !s.isWhole() {
 		return s, fmt.Errorf("%s is damaged: a part of it is empty", path)
 	}
-	s.migrate()
 	return s, nil
 }
 
-// migrate takes over what an earlier format had. There, a confirmation also answered for having been in a VPN, and all
-// who published names went by one peer ID.
+// migrate takes over what an earlier format had. There, a confirmation held for every peer ID, and also answered for
+// having been in a VPN. All who published names went by one peer ID.
 func (s *state) migrate() {
 	const anyPublisher = "ipns"
 	for _, program := range slices.Sorted(maps.Keys(s.Hiding)) {
@@ -67,7 +70,7 @@ func (s *state) migrate() {
 	}
 	for _, c := range s.Confirmations {
 		if s.Hiding[c.Program] && c.Doubt.isAboutRoutes() {
-			s.Confirmations = append(s.Confirmations, confirmation{c.Program, doubt{Kind: leftVPN}, c.Prefixes})
+			s.Confirmations = append(s.Confirmations, confirmation{c.Program, "", doubt{Kind: leftVPN}, c.Prefixes})
 		}
 	}
 	for id, source := range s.Sources {
@@ -76,8 +79,15 @@ func (s *state) migrate() {
 			s.Sources[id] = source
 		}
 	}
+	for _, c := range s.Confirmations {
+		for _, source := range s.Sources {
+			if source.Program == c.Program && source.Peer != "" {
+				s.Confirmations = append(s.Confirmations, confirmation{c.Program, source.Peer, c.Doubt, c.Prefixes})
+			}
+		}
+	}
 	delete(s.Latest, anyPublisher)
-	s.Hiding = nil
+	s.Hiding, s.Pasts = nil, map[string]past{}
 }
 
 func (s *state) isWhole() bool {
@@ -88,7 +98,7 @@ func (s *state) isWhole() bool {
 			}
 		}
 	}
-	return s.Sources != nil && s.Latest != nil && s.Peers != nil && s.Pasts != nil
+	return s.Sources != nil && s.Latest != nil && s.Peers != nil
 }
 
 // A file writes a state in the background, so that a stalled disk never keeps a Rule from suspending leases.

@@ -28,7 +28,7 @@ type past struct {
 // remember takes the evidence on a source, and reports whether anything has changed.
 func (s *state) remember(id string, e evidence, f footing) (changed bool) {
 	from, now := s.Sources[id], e.shared
-	isExcused := len(s.unanswered(from.Program, e.doubts, f)) == 0
+	isExcused := len(s.unanswered(from, e.doubts, f)) == 0
 	if e.own != "" && !isExcused && now != inVPN {
 		now = e.own
 	}
@@ -49,7 +49,8 @@ func (s *state) remember(id string, e evidence, f footing) (changed bool) {
 	// The user has said that an earlier VPN was left on purpose, which says nothing of this one.
 	s.Confirmations = slices.DeleteFunc(s.Confirmations, func(c confirmation) bool {
 		isOutdated := now == inVPN || (now == onCarriedLink && c.Doubt.Via == "")
-		return c.Program == from.Program && c.Doubt.Kind == leftVPN && isOutdated
+		mayBeIts := c.isFor(from) || (c.Peer == "" && c.Program == from.Program)
+		return mayBeIts && c.Doubt.Kind == leftVPN && isOutdated
 	})
 	return true
 }
@@ -91,7 +92,7 @@ func (s *state) judge(id string, e evidence, f footing) verdict {
 	if !e.unread && !has(e.doubts, halfCovered) {
 		v.doubts = withAll(v.doubts, f.doubtAfter(covers))
 	}
-	v.open = s.unanswered(s.Sources[id].Program, v.doubts, f)
+	v.open = s.unanswered(s.Sources[id], v.doubts, f)
 	hasHidden := slices.ContainsFunc(covers, func(c cover) bool { return c != amongMarks })
 	v.hiding = slices.ContainsFunc(v.open, doubt.isShown) || (has(v.open, leftVPN) && hasHidden)
 	if e.own != "" && len(v.open) > 1 {

@@ -154,7 +154,7 @@ func TestAProgramThatAMarkMayKeepOutOfTheVPNNeedsTheUsersWord(t *testing.T) {
 func TestTheEarlierFileKeepsWhoHasHiddenAndWhatWasConfirmed(t *testing.T) {
 	story(t, func(m *machine) {
 		os.WriteFile(m.path, fmt.Appendf(nil, `{
-			"sources": {"a": {"program": "client", "user": 1}, "b": {"program": "kubo", "peer": "ipns", "user": 1}},
+			"sources": {"a": {"program": "client", "peer": "12D3", "user": 1}, "b": {"program": "kubo", "peer": "ipns", "user": 1}},
 			"latest": {"ipns": "b"}, "hiding": {"client": true, "kubo": true},
 			"confirmations": [{"program": "client", "doubt": {"kind": "marked"}, "prefixes": ["%s/32"]}]}`, home), 0o600)
 		m.change(func() { m.leased["a"], m.leased["b"], m.selective = 1, 1, true })
@@ -190,5 +190,21 @@ func TestRecordsWithAnAddressOfTheHomesDoNotFollowTheNodeIntoAVPN(t *testing.T) 
 		m.expect(id, at(home))
 		m.goOut("tun0", exitIP)
 		m.expect(id, suspended)
+	})
+}
+
+func TestAConfirmationStaysWithItsKuboWhenContainersSwapAddresses(t *testing.T) {
+	story(t, func(m *machine) {
+		confirmed, other := fromKubo(fromAContainer), fromKubo(fromAContainer)
+		earlier := m.hold(confirmed)
+		m.confirm("kubo", Any)
+		m.expect(m.hold(nameFrom(confirmed)), at(home))
+		confirmed.Caller.From, other.Peer = ip("172.17.0.3"), "12D4"
+		m.expect(m.hold(other), suspended)
+		m.expect(m.hold(nameFrom(other)), suspended)
+		m.expect(m.hold(confirmed), at(home))
+		m.expect(earlier, at(home))
+		m.Revoke(m.t.Context(), "kubo@172.17.0.3")
+		m.expect(earlier, suspended)
 	})
 }

@@ -52,9 +52,10 @@ func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
 	if isOpaque {
 		call.Named = []netip.AddrPort{netip.AddrPortFrom(netip.IPv4Unspecified(), kubosPort)}
 	}
+	showsNoSockets := isOpaque || call.Caller.Socket == nil
 	for _, peer := range slices.Sorted(maps.Keys(r.state.Peers)) {
 		last, id := r.state.Peers[peer], r.state.Latest[peer]
-		mayBeIts := (isOpaque || len(last.Sockets) > 0) && r.state.Sources[id].Program == call.program()
+		mayBeIts := (showsNoSockets || len(last.Sockets) > 0) && r.state.Sources[id].Program == call.program()
 		if !mayBeIts || slices.ContainsFunc(last.Sockets, lacks) {
 			continue
 		}
