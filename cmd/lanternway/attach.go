@@ -112,9 +112,10 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 	onLoopback, onInterfaces, usual := withoutPassword(c.URL)+tracker.Path, boundTrackerURL(status), "http://"+api.DefaultAddr+tracker.Path
 	ours := []string{onLoopback}
 	peer, answers := trackerAt(ctx, onInterfaces)
+	interfaces, _ := net.InterfaceAddrs() // With none, the client gets the URL on loopback.
 	if peer == "" || peer == status.Peer.String() {
 		ours = append(ours, onInterfaces)
-		if program.bound && answers {
+		if program.bound && answers && canBindFor(onInterfaces, interfaces) {
 			announceURL = cmp.Or(announceURL, onInterfaces)
 		}
 	}
@@ -243,6 +244,15 @@ func askPassword(user string) (string, error) {
 	defer fmt.Fprintln(os.Stderr)
 	typed, err := term.ReadPassword(stdin)
 	return string(typed), err
+}
+
+// canBindFor reports whether libtorrent would have a socket for a URL from boundTrackerURL. It skips 0.0.0.0 on a
+// machine that has IPv4 only on loopback.
+func canBindFor(boundURL string, interfaces []net.Addr) bool {
+	return !strings.Contains(boundURL, "//0.0.0.0:") || slices.ContainsFunc(interfaces, func(a net.Addr) bool {
+		link, err := netip.ParsePrefix(a.String())
+		return err == nil && link.Addr().Is4() && !link.Addr().IsLoopback()
+	})
 }
 
 // boundTrackerURL returns where a client reaches the tracker from a socket that is bound to an interface.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"os"
 	"testing"
 )
@@ -19,5 +20,16 @@ func TestAPasswordMayComeFromAFileAsNotepadSavesIt(t *testing.T) {
 			t.Errorf("%q gives %q, %v", saved, got, err)
 		}
 		r.Close()
+	}
+}
+
+func TestAMachineWithOnlyIPv6KeepsTheTrackerOnLoopback(t *testing.T) {
+	var interfaces []net.Addr
+	for i, text := range []string{"127.0.0.1/8", "2001:db8::2/64", "192.168.1.2/24"} {
+		_, link, _ := net.ParseCIDR(text)
+		interfaces = append(interfaces, link)
+		if got := canBindFor("http://0.0.0.0:7500/announce", interfaces); got != (i == 2) {
+			t.Errorf("with %v, the client is sent to 0.0.0.0: %t", interfaces, got)
+		}
 	}
 }
