@@ -39,6 +39,7 @@ func TestClients(t *testing.T) {
 		"Kubo's round without a link":      kubosRoundWithoutALink,
 		"Kubo names only a bridge":         kuboNamesOnlyABridge,
 		"Kubo before the link":             kuboBeforeTheLink,
+		"too many connections":             connectionsLeaveDescriptors,
 		"boxo":                             boxo,
 		"pages cannot publish":             pagesCannotPublish,
 	} {

@@ -76,7 +76,7 @@ func Listen(addr, token string, log *slog.Logger) (*Server, error) {
 	s.guard.Published = !ip.IsLoopback() && door.HasPublishedPorts()
 	s.http = http.Server{
 		Handler: http.HandlerFunc(s.serve), ConnContext: door.Accepted, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-		ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10, ConnState: door.Count,
 	}
 	go func() {
 		if err := s.http.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {

@@ -3,6 +3,7 @@ package door
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -34,6 +35,13 @@ func isClosed(conn net.Conn) (closed bool) {
 		})
 	}
 	return closed
+}
+
+// descriptorLimit returns how many files the process may have open.
+func descriptorLimit() int {
+	limit := unix.Rlimit{Cur: math.MaxInt32}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // If this fails, none is known.
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // socketBetween returns the socket at from that is connected to to, or nil.

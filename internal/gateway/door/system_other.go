@@ -3,6 +3,7 @@
 package door
 
 import (
+	"math"
 	"net"
 	"net/netip"
 )
@@ -20,6 +21,8 @@ func receivers() []Socket { return nil }
 func sameProcess(_, _ Socket) bool { return true }
 
 func isOpaque(Socket) bool { return true }
+
+func descriptorLimit() int { return math.MaxInt32 }
 
 func isOwnCommand(*Socket) bool { return false }
 

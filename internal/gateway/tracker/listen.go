@@ -22,7 +22,10 @@ func (t *Tracker) Listen() (io.Closer, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(Path, t.serveBound)
 	mux.HandleFunc(ScrapePath, t.serveBound)
-	server := &http.Server{Handler: mux, ConnContext: door.Accepted, ReadTimeout: 30 * time.Second, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{
+		Handler: mux, ConnContext: door.Accepted, ConnState: door.Count,
+		ReadTimeout: 30 * time.Second, MaxHeaderBytes: 16 << 10,
+	}
 	go func() { _ = server.Serve(door.SelfOnly(listener)) }() // It retries whatever can pass, and ends when it is closed.
 	return server, nil
 }
