@@ -34,7 +34,7 @@ func (n *Node) revise(a *Answer) (whole bool) {
 			signed, known[r.Owner] = append(signed, parsed), r
 		}
 	}
-	a.Records = recordsFrom(n.driver.Returnable(signed))
+	a.Records = n.recordsFrom(n.driver.Returnable(signed))
 	for i, r := range a.Records {
 		was := known[r.Owner]
 		a.Records[i].Presence, a.Records[i].Reach, a.Records[i].Obstacle = was.Presence, was.Reach, was.Obstacle

@@ -109,7 +109,7 @@ func (n *Node) readHeld(held []expiry) (records []Record, err error) {
 			places[i] = e.place
 		}
 		read, readErr := n.driver.ReadHeld(context.Background(), places)
-		records, err = append(records, recordsFrom(read)...), cmp.Or(err, readErr)
+		records, err = append(records, n.recordsFrom(read)...), cmp.Or(err, readErr)
 	}
 	return records, err
 }

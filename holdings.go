@@ -118,9 +118,9 @@ func (n *Node) namelessFrom(owned []dht.Owned) (published []Publication) {
 	return published
 }
 
-func recordsFrom(signed []record.Record) (records []Record) {
+func (n *Node) recordsFrom(signed []record.Record) (records []Record) {
 	for _, r := range signed {
-		records = append(records, recordFrom(r))
+		records = append(records, n.foundRecord(r))
 	}
 	return records
 }

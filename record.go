@@ -21,7 +21,8 @@ type Record struct {
 	// Withdrawn marks a version that only ends the earlier ones. Lookups do not
 	// return those.
 	Withdrawn bool
-	// Addresses are the owner's word. Any that are not multiaddrs are left out. In the answer to a Query
+	// Addresses are the owner's word. Any that are not multiaddrs are left out, and in an answer so are those of an
+	// offer that has run out before the others in its record. In the answer to a Query
 	// that has Online, they may have newer IPs than Signed, which the owner has signed in a heartbeat.
 	Addresses []multiaddr.Multiaddr
 	// Value is that of a [Pointer]. It is the owner's word, like the addresses.
@@ -82,11 +83,18 @@ func (rc Receipt) Verify(network *Network, signed []byte) bool {
 	return err == nil && receipt.Covers(r, network.file().ID(), identity.Verify)
 }
 
-func recordFrom(r record.Record) Record {
+func recordFrom(r record.Record) Record { return recordWith(r, r.Addresses()) }
+
+func recordWith(r record.Record, addresses [][]byte) Record {
 	return Record{
 		Owner: r.Owner(), Seq: r.Edit(), Renewal: r.Renewal(), Expires: r.Expires(), Withdrawn: r.Withdrawn(),
-		Addresses: multiaddrsFrom(r.Addresses()), Value: r.Value(), Signed: []byte(r.Signed()),
+		Addresses: multiaddrsFrom(addresses), Value: r.Value(), Signed: []byte(r.Signed()),
 	}
+}
+
+// foundRecord is recordFrom for a reader, who is not given the addresses of offers that have run out.
+func (n *Node) foundRecord(r record.Record) Record {
+	return recordWith(r, r.AddressesLeft(r.IPs(), n.Now()))
 }
 
 func multiaddrsFrom(binary [][]byte) (addresses []multiaddr.Multiaddr) {

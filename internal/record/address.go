@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // maxAddress is the length of the longest multiaddr in a record.
@@ -163,6 +164,16 @@ func (r Record) AddressesAt(ips IPs) [][]byte {
 		return r.plainClaim().Addresses
 	}
 	return ips.FillAll(r.Claims())
+}
+
+// AddressesLeft is AddressesAt without the claims that have run out. A record lasts as long as the last of its claims,
+// and its owner may not be there to take the others out.
+func (r Record) AddressesLeft(ips IPs, now time.Time) [][]byte {
+	if r.IsPlain() || !r.Live(now) {
+		return r.AddressesAt(ips)
+	}
+	over := func(c Claim) bool { return !c.Until.IsZero() && !now.Before(c.Until) }
+	return ips.FillAll(slices.DeleteFunc(r.Claims(), over))
 }
 
 // IsAt reports whether r's addresses are what they would be for an owner at ips.

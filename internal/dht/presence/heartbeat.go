@@ -69,7 +69,7 @@ func (h Heartbeats) AddressesOf(r record.Record, now time.Time) [][]byte {
 	// A peer that has just started does not know its IPs, and a record from the future proves nothing about the order.
 	recordIsNewer := issued.After(beat.At) && !issued.After(now.Add(network.Skew))
 	if beat.IPs == (record.IPs{}) || recordIsNewer {
-		return r.Addresses()
+		return r.AddressesLeft(r.IPs(), now)
 	}
-	return r.AddressesAt(beat.IPs)
+	return r.AddressesLeft(beat.IPs, now)
 }
