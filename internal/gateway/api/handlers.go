@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -39,11 +41,23 @@ func (h *handlers) provide(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return h.publish(w, r, func(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
+	// A hybrid torrent has two keys, and the offer may take effect under only one.
+	var inEffect atomic.Bool
+	err = h.publish(w, r, func(ctx context.Context, key lanternway.Key) (lanternway.Saved, error) {
 		saved, err := h.publisher.Provide(ctx, key, offer)
 		h.noteOffer(r, offer, err, key)
+		if err == nil || errors.Is(err, lanternway.ErrFewHolders) || errors.Is(err, lanternway.ErrNotUndone) {
+			inEffect.Store(true)
+		}
 		return saved, err
 	})
+	p, failed := errors.AsType[*Problem](err)
+	seemsUndone := failed && !p.Findable && !p.NotUndone
+	if seemsUndone && offer.Once && inEffect.Load() {
+		p.NotUndone = true
+		p.Detail += "; the offer stands under the torrent's other hash"
+	}
+	return err
 }
 
 func (h *handlers) withdraw(w http.ResponseWriter, r *http.Request) error {
