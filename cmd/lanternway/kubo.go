@@ -18,7 +18,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 func attachKuboCommand() *cobra.Command {
@@ -71,21 +70,13 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 	if changes.isUsers(config, ipfs.ReachabilitySetting) && !isRelay {
 		delete(reply.Settings, ipfs.ReachabilitySetting)
 	}
-	strategy, _ := config.get(strategySetting).(string)
-	if !changes.isUsers(config, strategySetting) {
-		strategy = k.chooseStrategy(ctx)
-	}
 	maps.Copy(reply.Settings, config.routedBy(withoutPassword(c.URL)))
-	maps.Copy(reply.Settings, config.sharing(strategy))
+	maps.Copy(reply.Settings, config.sharing())
 	if err := changes.record(config, reply.Settings); err != nil {
 		return err
 	}
 	if err := k.configure(ctx, config, reply.Settings, isRelay); err != nil {
 		return err
-	}
-	if !providesEveryBlock(strategy) {
-		fmt.Fprintf(os.Stderr, "%s is %q, so others may be unable to resume a download from this Kubo. "+
-			"\"pinned\" lets them, for up to %d blocks.\n", strategySetting, strategy, lease.MaxPins)
 	}
 	return c.print(reply, nil, func() {
 		relays, _ := reply.Settings[ipfs.RelaysSetting].([]any)
@@ -186,17 +177,6 @@ func (k kubo) create(ctx context.Context) (kuboConfig, error) {
 		}
 	}
 	return k.config(ctx)
-}
-
-// chooseStrategy has Kubo provide every block of what is pinned, since a download that is resumed looks for the next
-// block and not for the first. If the node has no room for them all, it matters more that each file can be found.
-func (k kubo) chooseStrategy(ctx context.Context) string {
-	var stat struct{ NumObjects int }
-	text, err := k.run(ctx, "", "repo", "stat", "--encoding=json")
-	if err == nil && json.Unmarshal(text, &stat) == nil && stat.NumObjects >= lease.MaxPins {
-		return "roots"
-	}
-	return "pinned"
 }
 
 // configure makes those settings that differ from config. It also pins the offer of a relay, or unpins it.

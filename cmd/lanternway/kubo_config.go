@@ -25,7 +25,6 @@ const (
 	routingSetting  = "Routing.Type"
 	routersSetting  = "Routing.Routers"
 	methodsSetting  = "Routing.Methods"
-	strategySetting = "Provide.Strategy"
 	autoConfSetting = "AutoConf.Enabled"
 )
 
@@ -141,17 +140,15 @@ func (c kuboConfig) unrouted() map[string]any {
 }
 
 // sharing returns the settings without which Kubo would not provide its files, keep them published or exchange them.
-func (c kuboConfig) sharing(strategy string) map[string]any {
-	settings := map[string]any{strategySetting: strategy}
+func (c kuboConfig) sharing() map[string]any {
+	settings := map[string]any{}
+	if name := "Provide.Strategy"; c.get(name) == nil {
+		// That is enough to fetch a file or a folder. The default is every block, some 4,000 for each gigabyte.
+		settings[name] = "roots"
+	}
 	for _, name := range []string{"Provide.Enabled", "Bitswap.Libp2pEnabled", "Bitswap.ServerEnabled"} {
 		if c.has(name, false) {
 			settings[name] = true
-		}
-	}
-	// Without these, what is added waits for the next daily round. Older versions lack them, and provide it at once.
-	for _, name := range []string{"FastProvideRoot", "FastProvideDAG"} {
-		if _, known := c.section("Import")[name]; known {
-			settings["Import."+name] = true
 		}
 	}
 	const intervalSetting = "Provide.DHT.Interval"
@@ -160,9 +157,4 @@ func (c kuboConfig) sharing(strategy string) map[string]any {
 		settings[intervalSetting] = ipfs.KubosPeriod.String()
 	}
 	return settings
-}
-
-func providesEveryBlock(strategy string) bool {
-	parts := strings.Split(strategy, "+")
-	return strategy == "all" || (slices.Contains(parts, "pinned") && !slices.Contains(parts, "entities"))
 }

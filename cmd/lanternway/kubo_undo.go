@@ -44,7 +44,6 @@ func readChanges(c kuboConfig) (kuboChanges, error) {
 func unrecordedChanges(c kuboConfig) kuboChanges {
 	changes := kuboChanges{}
 	if c.unrouted() != nil {
-		changes[strategySetting] = kuboChange{Was: "roots", Set: "roots"}
 		changes[ipfs.ReachabilitySetting] = kuboChange{Set: c.get(ipfs.ReachabilitySetting)}
 	}
 	return changes

@@ -176,6 +176,7 @@ func answerCallers(
 	go router.Answer(ctx, node.Callers(ctx))
 	go router.TendRelays(ctx)
 	go router.CatchUp(ctx)
+	go router.TendDownloads(ctx)
 	return stop
 }
 

@@ -20,23 +20,30 @@ import (
 
 // This file has both ends of an introduction between two Kubos. docs/design/introductions.md explains it.
 
-// meet has the attached Kubo introduced to the providers that it is about to dial, if r is its request.
-func (rt *Router) meet(r *http.Request, key lanternway.Key, providers []lanternway.Record) {
+// callOfAttached returns r as a call that only reads, if it is the attached Kubo's.
+func (rt *Router) callOfAttached(r *http.Request) (call egress.Call, ok bool) {
 	k := rt.attached.get()
-	if k.ID == "" || len(providers) == 0 {
+	if k.ID == "" {
+		return call, false
+	}
+	call = egress.Call{Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: k.ID, Listens: true, Reads: true}
+	at, _ := call.Caller.Listening(k.API.Port())
+	return call, call.Caller.Here && at.IsValid()
+}
+
+// meet has the attached Kubo, which has made call, introduced to the providers that it is about to dial.
+func (rt *Router) meet(call egress.Call, key lanternway.Key, providers []lanternway.Record) {
+	k := rt.attached.get()
+	if k.ID != call.Peer || len(providers) == 0 {
 		return
 	}
-	call := egress.Call{Caller: door.CallerOf(r), Agent: r.UserAgent(), Peer: k.ID, Listens: true, Reads: true}
 	program := func(ctx context.Context) (lanternway.Program, bool) { return rt.publishedProgram(ctx, k, call) }
 	// Kubo does not say how a download fares, and takes a second connection in its stride.
 	rt.broker.Arrange(meet.Wish{Key: key, Owners: [][]lanternway.Record{providers}, Insist: true, Program: program})
 }
 
-// publishedProgram returns k as a Program, if it has made call and a provide of its own would be published.
+// publishedProgram returns k as a Program, if a provide of its own would be published.
 func (rt *Router) publishedProgram(ctx context.Context, k Kubo, call egress.Call) (p lanternway.Program, ok bool) {
-	if at, _ := call.Caller.Listening(k.API.Port()); !call.Caller.Here || !at.IsValid() {
-		return p, false
-	}
 	addresses := k.listening(ctx)
 	quic := slices.IndexFunc(addresses, isQUIC)
 	if quic < 0 {

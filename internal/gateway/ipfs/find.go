@@ -43,7 +43,10 @@ func (rt *Router) findProviders(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
 		return err
 	}
-	rt.meet(r, key, answer.Records)
+	if call, ok := rt.callOfAttached(r); ok {
+		rt.meet(call, key, answer.Records)
+		rt.downloads.note(call, key, len(answer.Records) > 0)
+	}
 	sendPeers(w, r, "Providers", rt.peersFor(r, answer))
 	return nil
 }

@@ -67,6 +67,7 @@ type Router struct {
 	rules         network.Rules
 	maxLifetime   time.Duration
 	mux           http.ServeMux
+	downloads     downloads
 	rounds        rounds
 	// published counts the records that calls have waited for, and that readers get.
 	published atomic.Int64
@@ -79,6 +80,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
 		resolver: madns.DefaultResolver, broker: meet.New(node), isThisMachine: door.IsThisMachine,
 	}
+	rt.downloads = newDownloads()
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
 	rt.mux.Handle("GET "+Path+"providers/{cid...}", handler(rt.findProviders))
 	rt.mux.Handle("GET "+Path+"peers/{id...}", handler(rt.findPeer))

@@ -34,6 +34,8 @@ type Kubo struct {
 	OwnRelays []string `json:"own_relays,omitempty"`
 	// IsRelay says that it serves others as one, and so needs none.
 	IsRelay bool `json:"is_relay,omitempty"`
+	// Sought are the keys for which it has lately found providers, the latest first.
+	Sought []lanternway.Key `json:"sought,omitempty"`
 }
 
 // attachment has the attached Kubo, which is zero if there is none.
@@ -95,6 +97,9 @@ func (rt *Router) AttachKubo(ctx context.Context, k Kubo) (map[string]any, error
 	rt.attached.changing.Lock()
 	defer rt.attached.changing.Unlock()
 	k.ID, k.OwnRelays = id.String(), rt.attached.get().usersAmong(k.Relays)
+	if earlier := rt.attached.get(); earlier.ID == k.ID {
+		k.Sought = earlier.Sought
+	}
 	k.Relays = rt.chooseRelays(ctx, k)
 	return k.relaySettings(), rt.attached.set(k)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 )
 
 func relayAt(host string) string { return "/ip4/" + host + "/udp/4001/quic-v1/p2p/" + kubo }
@@ -72,5 +73,29 @@ func TestOnlyAKuboOnLoopbackIsAttached(t *testing.T) {
 		if _, err := newRouter(t, new(fakeNode)).AttachKubo(t.Context(), k); !errors.Is(err, lanternway.ErrInvalid) {
 			t.Errorf("%+v: %v", k, err)
 		}
+	}
+}
+
+func TestAKuboThatFindsNoBlockIsConnectedToTheFilesPresentProviders(t *testing.T) {
+	dials := make(chan []string, 9)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v0/swarm/connect" {
+			dials <- r.URL.Query()["arg"]
+		}
+		json.NewEncoder(w).Encode(map[string]any{"ID": kubo})
+	}))
+	defer server.Close()
+	node, path := new(fakeNode), filepath.Join(t.TempDir(), KuboFileName)
+	before, after := newRouter(t, node), newRouter(t, node)
+	before.RememberKuboIn(path)
+	before.AttachKubo(t.Context(), Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())})
+	root, _ := parseCID(rawCID)
+	before.noteSought(root)
+
+	after.RememberKuboIn(path)
+	node.providers.Records = []lanternway.Record{record(1, "/ip4/192.168.1.1/tcp/80", "/ip4/192.0.2.2/tcp/1")}
+	after.reconnect(t.Context(), egress.Call{})
+	if id := "/p2p/" + idOf(1); len(dials) != 1 || !slices.Equal(<-dials, []string{id, "/ip4/192.0.2.2/tcp/1" + id}) {
+		t.Error("Kubo is not sent to just the provider's safe address")
 	}
 }
