@@ -209,3 +209,81 @@ func TestKeysThatABackupLacksDoNotKeepItsOwnFromBeingConfirmed(t *testing.T) {
 		t.Errorf("%d keys are not shown as saved", s.Unsaved)
 	}
 }
+
+func TestAFailedCallForOnceLeavesAnOfferThatTheDiskLacks(t *testing.T) {
+	t.Parallel()
+	for _, fail := range []func(*world, *node){(*world).isolate, (*world).loseReceipts} {
+		w := newWorld(t, 12)
+		s := stage{w, w.addBehindNAT(), w.nodes[2]}
+		backup := s.owner.backup()
+		s.owner.save(offerAt(0, elsewhere, 1))
+		s.owner.restartOn(backup)
+		s.run(30 * time.Second)
+		fail(w, s.owner)
+		if s.owner.await(s.owner.Publish(s.now, forOnce(offerAt(0, elsewhere, 2)))).Err == nil {
+			t.Fatal("the call has not failed")
+		}
+		s.tap = nil
+		s.settles(time.Minute, 1)
+	}
+}
+
+func TestOverlappingCallsForOnceAfterARestartAreAllSaved(t *testing.T) {
+	s := newStage(t)
+	s.owner.restartOn(s.owner.saved)
+	s.run(30 * time.Second)
+	slow := true
+	s.intercept(s.nodes[:12], func(x *exchange) {
+		if slow {
+			x.wait = time.Second
+		}
+	})
+	first := s.owner.Publish(s.now, forOnce(offerAt(0, elsewhere, 1)))
+	s.owner.drain()
+	s.run(2 * oneWay)
+	slow = false
+	s.owner.save(forOnce(offerAt(0, elsewhere, 2)))
+	if err := s.owner.await(first).Err; err != nil {
+		t.Error(err)
+	}
+	s.settles(0, 2)
+}
+
+func TestTheLastMemberGoesOnRenewingAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{0, 30 * day} {
+		w := newWorld(t, 2)
+		s, in := stage{w, w.nodes[0], w.addBehindNAT()}, offerAt(0, elsewhere, 1)
+		in.Lifetime = 3 * time.Minute
+		s.owner.offerUnsaved(in, ErrFewHolders)
+		s.skip(age)
+		w.nodes[1].stop()
+		s.owner.stop()
+		s.owner.startWith(w.nodes[1].contact)
+		for range 40 {
+			s.run(15 * time.Second)
+			s.reader.find(in.Key)
+			if !s.owner.recordOf(in.Key).Live(s.now) {
+				t.Fatalf("its offer of %v ago has expired", age)
+			}
+		}
+	}
+}
+
+func TestAFailedCallForOnceBeyondAPartitionDoesNotLiftABackupsRenewedOffer(t *testing.T) {
+	s := newStage(t)
+	s.owner = s.nodes[5]
+	housemate := s.nodes[6]
+	s.owner.save(offerAt(0, elsewhere, 1))
+	backups := backUp([]*node{s.owner, housemate})
+	s.owner.save(offerAt(0, elsewhere, 2))
+	inHouse := func(n *node) bool { return n == s.owner || n == housemate }
+	s.cut(func(a, b *node) bool { return inHouse(a) != inHouse(b) })
+	restore(backups)
+	s.run(8 * time.Minute)
+	if s.owner.await(s.owner.Publish(s.now, forOnce(offerAt(0, elsewhere, 3)))).Err == nil {
+		t.Fatal("the call has not failed")
+	}
+	s.tap = nil
+	s.settles(3*time.Minute, 2)
+}

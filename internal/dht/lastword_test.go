@@ -91,7 +91,7 @@ func TestACallForOnceThatAStopCutsShortLeavesWhatStood(t *testing.T) {
 	s.owner.drain()
 	s.run(3 * time.Second)
 	s.owner.stop()
-	if r := s.owner.results[call]; len(r) != 1 || !errors.Is(r[0].Err, ErrStopped) {
+	if r := s.owner.results[call]; len(r) != 1 || !errors.Is(r[0].Err, ErrStopped) || !errors.Is(r[0].Err, ErrNotUndone) {
 		t.Fatalf("the call got %+v", r)
 	}
 	s.tap = nil

@@ -51,8 +51,7 @@ func (d *Driver) Publish(ctx context.Context, in dht.Intent) dht.Result {
 	start := func(now time.Time) dht.Call { return d.core.PublishLate(now, time.Since(asked), in) }
 	result := d.call(ctx, make(chan dht.Result, 1), nil, start)
 	// A stop undoes a call for once by a write, which only the end of closing makes durable.
-	undone := in.Once() && errors.Is(result.Err, dht.ErrStopped) && !errors.Is(result.Err, dht.ErrNotUndone)
-	if undone && d.close() != nil {
+	if in.Once() && errors.Is(result.Err, dht.ErrStopped) && d.close() != nil {
 		result.Err = fmt.Errorf("%w; %w", result.Err, publish.ErrUndoUnwritten)
 	}
 	return result

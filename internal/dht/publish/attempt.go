@@ -59,8 +59,8 @@ type attempt struct {
 	// These are for a call for once: its trial, and what it has said there.
 	trial  *trial
 	offers []ledger.Offer
-	// inquired says that the holders have been asked what the peer has said last.
-	inquired bool
+	// inquiring says that the holders are being asked what the peer has said last, and inquired that they have been.
+	inquiring, inquired bool
 	// repeat says that record has reached its holders already, and is only to be delivered once more.
 	repeat bool
 	again  repetition
@@ -215,15 +215,14 @@ func (a *attempt) sign() {
 		return
 	}
 	// The disk may lack what was signed before this start, and its holders need not be there to say so.
-	forgotten := s.Now.Add(s.MaxLifetime - min(max(p.env.Since(p.started), 0), s.MaxLifetime))
-	draft := row.Draft(s, forgotten)
+	draft := row.Draft(s, s.Now.Add(p.forgottenFor()))
 	draft.Key, draft.Owner = e.key, p.env.Self.Key
 	r, err := draft.Sign(p.env.Network, p.env.Keys)
 	if err != nil {
 		a.fail(err)
 		return
 	}
-	a.record, a.signed, a.refuted = r, true, false
+	a.record, a.signed, a.refuted, a.earlier = r, true, false, nil
 	e.Sign(r, s)
 	p.write(e)
 	p.reconsider(e)
@@ -366,7 +365,7 @@ func (a *attempt) retry(reason error) {
 	if a.tries == 0 && errors.Is(reason, errLostCount) {
 		pause = 0 // Nothing has failed that time would mend, and another publish may be waiting for this one.
 	}
-	a.p.env.After(pause, a.try)
+	a.p.env.Reset(&a.wait, pause)
 	a.tries++
 }
 
@@ -379,7 +378,7 @@ func (a *attempt) finish(outcome Outcome) {
 		return
 	}
 	p, e := a.p, a.entry
-	a.job.Over, outcome.Attacked = true, a.attacked
+	a.job.Over, a.earlier, outcome.Attacked = true, nil, a.attacked
 	a.stop()
 	p.env.Stop(&a.wait)
 	p.env.Stop(&a.deadline)

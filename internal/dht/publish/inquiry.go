@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
@@ -21,13 +22,21 @@ func (a *attempt) mustInquire() bool {
 	e := a.entry
 	switch {
 	case a.call == 0:
-		return e.task >= ledger.Renew && e.mayHaveForgotten()
+		askedHome := a.inquired && a.lot == nil
+		return e.task >= ledger.Renew && e.mayHaveForgotten() && !askedHome
 	case !a.isOnce() || a.isOvertaken():
 		return false
 	}
-	// A failure has the row's word said again, or for a pointer cannot be undone. So a peer that is cut off must find
-	// that out before it signs.
-	return e.mayHaveForgotten() || (!a.inquired && a.replacesValue(&e.Row))
+	// A failure has the row's word said again, or for a pointer cannot be undone. So the peer must know what stands, and
+	// if it is cut off must find that out, before it signs.
+	mayLackRow := !e.hasSpoken() && a.p.forgottenFor() > 0
+	return e.mayHaveForgotten() || (!a.inquired && (mayLackRow || a.replacesValue(&e.Row)))
+}
+
+// forgottenFor returns for how much longer holders may keep a version from before the start, which the disk may lack.
+func (p *Publisher) forgottenFor() time.Duration {
+	longest := p.env.Rules.MaxLifetime
+	return longest - min(max(p.env.Since(p.started), 0), longest)
 }
 
 // mayHaveForgotten reports whether holders may have a word that a version of e would undo.
@@ -84,7 +93,7 @@ func (a *attempt) ask(home record.Home) {
 	q.lookup = a.p.Finder.Start(a.job, lookup.Plan{
 		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: q.heard, Done: q.ended,
 	})
-	a.stop = q.lookup.Stop
+	a.stop, a.inquiring = q.lookup.Stop, true
 }
 
 func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
@@ -102,35 +111,40 @@ func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
 }
 
 func (q *inquiry) ended(settled bool) {
+	q.inquiring = false
 	if next := 4*q.home + 1 + record.Home(q.p.env.Rand.IntN(4)); q.lookup.Crowded() && next <= record.MaxHome {
 		q.ask(next) // Whatever a crowd says or keeps back, the records are at the next level of salted homes.
 		return
 	}
-	if !settled || !q.heardEnough() {
+	enough, tried := q.weigh(settled)
+	// If the edit stays, the user's later word still wins, and holders show a program's. A lapse would do more harm.
+	harmless := !q.isOnce() && !q.entry.LiftsOffer(q.p.setting())
+	switch {
+	case enough:
+		q.entry.confirmation = confirmed
+	case !tried || !harmless:
 		q.retry(fmt.Errorf("%w: %w", errUnconfirmed, q.p.TimedOut()))
 		return
 	}
-	q.inquired, q.entry.confirmation = true, confirmed
+	q.inquired, q.tries = true, 0
 	q.try()
 }
 
-func (q *inquiry) heardEnough() bool {
+// weigh reports whether enough holders have answered to confirm the row, and whether those within reach were tried.
+func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 	asked := 0
 	for _, m := range q.lookup.Members() {
 		if q.lookup.Shown(m) && !hasLeft(m) && m.Contact.Key != q.p.env.Self.Key {
 			asked++
 		}
 	}
-	mostSilent := asked >= record.Quorum-1 && float64(q.answered) < rpc.Plenty*float64(asked)
-	switch {
-	case q.answered >= record.Quorum:
-		return true // Silent IDs cost an attacker little, and must not let a record lapse that could be saved.
-	case mostSilent && (q.isOnce() || q.entry.LiftsOffer(q.p.setting())):
-		return false // The user's later word may be beyond a partition, and would lose once that ends.
-	case q.answered >= witnesses:
-		return true
-	default:
-		// Silence says that no other holder is there only if the peer's link worked.
-		return !q.catchingUp && (q.answered > 0 || q.linked || asked == 0)
+	// Silence says that no other holder is within reach only if the peer's link worked.
+	linked := q.answered > 0 || q.linked || (settled && asked == 0)
+	// Among few members it is usual that the others are off, and readers then ask the peer itself.
+	if asked < record.Quorum-1 && q.p.Lists(q.entry.point) && q.lookup.Size() < record.Quorum {
+		return linked && (q.answered >= witnesses || !q.catchingUp), true
 	}
+	// The later word may be beyond a partition. But silent IDs cost little, and must not stop what could be saved.
+	plenty := q.answered >= record.Quorum || float64(q.answered) >= rpc.Plenty*float64(asked)
+	return settled && plenty, linked
 }

@@ -20,12 +20,18 @@ func (a *attempt) follow(earlier *attempt) {
 // letEarlierSign ends the wait of the calls before a, which is about to sign.
 func (a *attempt) letEarlierSign() {
 	var waiting []*attempt
-	for b := a; b.earlier != nil; b = waiting[len(waiting)-1] {
-		waiting, b.earlier = append(waiting, b.earlier), nil
+	for b := a.earlier; b != nil; b = b.earlier {
+		waiting = append(waiting, b)
 	}
 	for _, b := range slices.Backward(waiting) {
-		if b.wait.Running() {
+		b.inquired = b.inquired || a.inquired
+		switch {
+		case b.wait.Running():
 			a.p.env.Stop(&b.wait)
+			b.try()
+		case b.inquiring && b.inquired:
+			b.inquiring = false
+			b.stop()
 			b.try()
 		}
 	}

@@ -126,6 +126,8 @@ type Publisher struct {
 	short bool
 	// unanswered says that most peers were silent at the last Review.
 	unanswered bool
+	// stopping says that the peer will sign nothing more.
+	stopping bool
 }
 
 // NewPublisher returns a Publisher that has nothing to publish yet.

@@ -14,7 +14,8 @@ import (
 var ErrNotUndone = errors.New("the call may take effect all the same")
 
 var (
-	errMayBeSeen = fmt.Errorf("%w: readers may have seen the new value, so the node keeps to it", ErrNotUndone)
+	errMayBeSeen  = fmt.Errorf("%w: readers may have seen the new value, so the node keeps to it", ErrNotUndone)
+	errUntilStart = fmt.Errorf("%w, until the node runs again", ErrNotUndone)
 	// ErrUndoUnwritten is the ErrNotUndone of a disk that fails or is slow.
 	ErrUndoUnwritten = fmt.Errorf("%w after a restart, since the disk has not noted its failure", ErrNotUndone)
 )
@@ -100,6 +101,8 @@ func (a *attempt) tell(outcome Outcome, made bool) {
 		a.done(outcome)
 	case a.replacesValue(&t.before):
 		a.done(outcome.although(errMayBeSeen))
+	case a.p.stopping:
+		a.done(outcome.although(errUntilStart))
 	default:
 		a.tellWhenUndone(outcome)
 	}
@@ -133,9 +136,10 @@ func (o Outcome) although(err error) Outcome {
 	return o
 }
 
-// EndTrials fails the calls for once that have signed a version. It is for a peer that is stopping, so those that it
-// undoes get no Outcome. Their callers must not be told of the failure until the journal is on disk.
+// EndTrials fails the calls for once that have signed a version. It is for a peer that is stopping, and does not wait
+// for the disk. Their callers must not be told until the journal is on that.
 func (p *Publisher) EndTrials(reason error) {
+	p.stopping = true
 	for len(p.onTrial) > 0 {
 		p.onTrial[0].finish(Outcome{Err: reason})
 	}
