@@ -348,7 +348,7 @@ func (a *attempt) reach(stage ledger.Stage, missed []wire.Contact, holders []hol
 	}
 	if a.record == e.Version {
 		e.fellShort = 0
-		if stage >= ledger.Findable || a.signed {
+		if stage >= ledger.Findable && !a.repeat { // A repeat counts no receipts.
 			e.confirmation = confirmed
 		}
 		p.auditor.offered(e, missed, holders, a.repeat)

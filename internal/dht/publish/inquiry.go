@@ -57,7 +57,12 @@ func (e *entry) mayHaveForgotten() bool {
 func (a *attempt) inquire() {
 	switch {
 	case a.lot == nil:
-		a.p.Finder.Endpoint.Admit(a.job, func() { a.ask(0) })
+		a.inquiring = true
+		a.p.Finder.Endpoint.Admit(a.job, func() {
+			if a.inquiring {
+				a.ask(0)
+			}
+		})
 	case a.inquired || a.entry.key.Kind == record.Pointer:
 		a.fallShort()
 	default:
@@ -93,7 +98,7 @@ func (a *attempt) ask(home record.Home) {
 	q.lookup = a.p.Finder.Start(a.job, lookup.Plan{
 		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: q.heard, Done: q.ended,
 	})
-	a.stop, a.inquiring = q.lookup.Stop, true
+	a.stop = q.lookup.Stop
 }
 
 func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {

@@ -24,7 +24,7 @@ func (a *attempt) letEarlierSign() {
 		waiting = append(waiting, b)
 	}
 	for _, b := range slices.Backward(waiting) {
-		b.inquired = b.inquired || a.inquired
+		b.inquired = b.inquired || !a.mustInquire() // What stood before is known, or is being replaced.
 		switch {
 		case b.wait.Running():
 			a.p.env.Stop(&b.wait)

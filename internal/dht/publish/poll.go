@@ -14,8 +14,9 @@ import (
 type poll struct {
 	question *wire.Audit
 	unasked  []holder
-	// holders counts all that it may ask, and waiting those who have yet to reply.
-	holders, waiting int
+	waiting  int
+	// fewMembers says that the network is too small to save anything.
+	fewMembers bool
 	// agree and differ count the answers for each part.
 	agree, differ []int
 	// agreeing counts those who agree in all parts, and differing are the others who have answered.
@@ -75,7 +76,8 @@ func (a *auditor) question(r keyspace.Range, wanted func(traits) bool, divide di
 
 // poll asks about a range, and judges the answers once polled has seen them.
 func (v *visit) poll(r keyspace.Range, divide division, polled func(*poll)) {
-	q := &poll{question: v.question(r, v.wants, divide), unasked: slices.Clone(v.holders), holders: len(v.holders)}
+	q := &poll{question: v.question(r, v.wants, divide), unasked: slices.Clone(v.holders)}
+	q.fewMembers = v.p.Finder.Directory.Size() < record.Quorum
 	q.agree, q.differ = make([]int, len(q.question.Parts)), make([]int, len(q.question.Parts))
 	if len(q.question.Parts) == 0 {
 		q.unasked = nil
@@ -158,7 +160,7 @@ func (q *poll) deserted() bool {
 
 // conclusive reports whether enough have answered to confirm a row from the disk, or all that a small network has.
 func (q *poll) conclusive() bool {
-	allOfFew := q.holders < record.Quorum-1 && len(q.unasked) == 0 && q.unready == 0
+	allOfFew := q.fewMembers && len(q.unasked) == 0 && q.unready == 0
 	return q.answered() >= witnesses || (allOfFew && !q.deserted())
 }
 

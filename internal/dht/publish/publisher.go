@@ -163,6 +163,7 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 		a.start(done) // It is said only as it is signed. See trial.
 		return
 	}
+	a.letEarlierSign()
 	p.say(e, in)
 	e.lastCall, a.word = a.call, e.Word(record.User)
 	before := e.written
