@@ -17,6 +17,25 @@ func TestATimeOutHasItsExitCodeWhoeverNoticesIt(t *testing.T) {
 	}
 }
 
+func TestFindWaitsForANodeThatIsStarting(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if tries.Add(1) == 1 {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprint(w, `{"type": "urn:lanternway:problem:starting", "status": 503, "detail": "still starting"}`)
+			return
+		}
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		fmt.Fprint(w, `{"records": [{"expires": "2200-01-01T00:00:00Z"}], "settled": true}`)
+	}))
+	defer node.Close()
+	if page, err := awaitItem(t.Context(), api.NewClient(node.URL), itemsOf("bafkqaaa")[0], api.Query{}); len(page.Records) != 1 {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
 func TestNamesAreSentAgainIfTheNodeGoesAwayMeanwhile(t *testing.T) {
 	t.Parallel()
 	var tries atomic.Int32

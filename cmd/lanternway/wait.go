@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
@@ -33,6 +34,13 @@ func awaitItem(ctx context.Context, c *api.Client, it item, q api.Query) (api.An
 		}
 		go func() {
 			answer, err := awaitKeys(ctx, c, keys, q, note)
+			if errors.Is(err, api.ErrStarting) {
+				note(printable(err.Error()))
+			}
+			for errors.Is(err, api.ErrStarting) {
+				time.Sleep(time.Second)
+				answer, err = awaitKeys(ctx, c, keys, q, note)
+			}
 			outcomes <- outcome{answer, err}
 		}()
 	}

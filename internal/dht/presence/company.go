@@ -4,7 +4,7 @@ package presence
 // While there are no more members than a peer has witnesses, those are all such peers in the network.
 func (w *Witness) Unlisted() (count int) {
 	for _, peer := range w.watched {
-		if peer.unlisted && w.env.Since(peer.heard) < Lifetime {
+		if _, listedSince := w.members.Get(peer.position); peer.unlisted && !listedSince && w.env.Since(peer.heard) < Lifetime {
 			count++
 		}
 	}

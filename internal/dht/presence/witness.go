@@ -30,6 +30,7 @@ type watched struct {
 	heartbeat wire.PackedHeartbeat
 	// unlisted says that it was not a member when it was last heard.
 	unlisted bool
+	position keyspace.Point
 	heard    time.Time
 	// from is where its last Beat came from.
 	from netip.AddrPort
@@ -45,7 +46,7 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 	}
 	if peer := w.watch(q.Sender); peer != nil {
 		_, listed := w.members.Get(q.Position)
-		peer.unlisted = !listed
+		peer.unlisted, peer.position = !listed, q.Position
 		peer.heartbeat, peer.heard, peer.from = m.Heartbeat.Pack(), w.env.Now(), q.Addr
 		if w.Intern != nil {
 			peer.heartbeat = wire.PackedHeartbeat(w.Intern(string(peer.heartbeat)))

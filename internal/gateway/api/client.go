@@ -102,7 +102,9 @@ func (c *Client) Find(ctx context.Context, key lanternway.Key, q Query) (Answer,
 
 // FindContent is Find for all the keys of one thing, such as a hybrid torrent.
 func (c *Client) FindContent(ctx context.Context, keys []lanternway.Key, q Query) (Answer, error) {
-	return c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(Spell(keys))))
+	r := q.request("/v1/providers/" + url.PathEscape(Spell(keys)))
+	r.lookups = len(keys)
+	return c.lookUp(ctx, r)
 }
 
 // Spell returns text that stands for keys in a request. If there are several, they must be info hashes.
@@ -149,6 +151,8 @@ type request struct {
 	method, path string
 	body         any
 	early        func(Early)
+	// lookups is how many the node makes for it, one after another, if that is more than one.
+	lookups int
 }
 
 func providersOf(key lanternway.Key) string { return "/v1/providers/" + key.String() }
@@ -176,7 +180,7 @@ func (q Query) request(path string) request {
 func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, err error) {
 	wait := publishWait
 	if r.method == http.MethodGet {
-		wait = readWait
+		wait = max(readWait, time.Duration(r.lookups+1)*lastLookupWait)
 	}
 	limited, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"testing"
 	"time"
 
@@ -37,5 +38,18 @@ func TestAClientChecksExpiryByTheNodesClock(t *testing.T) {
 			t.Errorf("an answer that lacks a line gives %v", err)
 		}
 		server.Close()
+	}
+}
+
+func TestAClientWaitsForALookupOfEachHashInALink(t *testing.T) {
+	keys, c := make([]lanternway.Key, 8), NewClient("127.0.0.1:1")
+	var allowed time.Duration
+	c.HTTP.Transport = &http.Transport{Proxy: func(r *http.Request) (*url.URL, error) {
+		deadline, _ := r.Context().Deadline()
+		allowed = time.Until(deadline)
+		return nil, errors.ErrUnsupported
+	}}
+	if _, err := c.FindContent(t.Context(), keys, Query{}); allowed < 80*time.Second {
+		t.Errorf("it takes the node for hung after %v (%v)", allowed, err)
 	}
 }

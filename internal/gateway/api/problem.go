@@ -45,10 +45,12 @@ func (p *Problem) Unwrap() error {
 // ErrNoNode means that a Client got no answer, or none that a node would give.
 var ErrNoNode = errors.New("no node to talk to")
 
+// ErrStarting is the problem of a node that has yet to mint its identity or to read its disk.
+var ErrStarting = errors.New("the node is still starting")
+
 var (
-	errNoRoute  = errors.New("no such route")
-	errMethod   = errors.New("method not allowed")
-	errStarting = errors.New("the node is still starting")
+	errNoRoute = errors.New("no such route")
+	errMethod  = errors.New("method not allowed")
 )
 
 const typePrefix = "urn:lanternway:problem:"
@@ -82,7 +84,7 @@ var kinds = []struct {
 	{lanternway.ErrBusy, http.StatusServiceUnavailable, "busy", "make fewer calls at once"},
 	{lanternway.ErrClosed, http.StatusServiceUnavailable, "stopping", "start the node again"},
 	{errUnhealthy, http.StatusServiceUnavailable, "unhealthy", `"lanternway status" says why, and what to do`},
-	{errStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes; its log says how many"},
+	{ErrStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes; its log says how many"},
 }
 
 // ProblemOf describes any error as a Problem.

@@ -197,7 +197,7 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, wait time.Duration
 	case <-s.open:
 		s.handler.ServeHTTP(w, r)
 	default:
-		fail(w, r, errStarting)
+		fail(w, r, ErrStarting)
 	}
 }
 
