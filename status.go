@@ -31,6 +31,8 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
+	// Silent counts the members around it who are still listed, and have stopped answering. Listed counts them all.
+	Silent, Listed int
 	// Unheard is for how long no other peer has answered.
 	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those
@@ -115,13 +117,16 @@ type Traffic struct{ Packets, Bytes uint64 }
 // Status returns how n is doing.
 func (n *Node) Status() Status {
 	var s dht.Status
-	var behindRouters int
-	n.driver.Inspect(func(p *dht.Peer, now time.Time) { s, behindRouters = p.Status(now), p.BehindRouters() })
+	var behindRouters, listed, silent int
+	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
+		s, behindRouters = p.Status(now), p.BehindRouters()
+		listed, silent = p.Attendance()
+	})
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
-		Declined: s.Declined, Declining: s.Declining,
+		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,

@@ -69,7 +69,7 @@ func (p patient) members() int {
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{
-	standing, objections, badDisk, badClock, unintroduced, tooFewPeers, outdated, failed, storeFull,
+	standing, objections, badDisk, badClock, unintroduced, mostlySilent, tooFewPeers, outdated, failed, storeFull,
 	overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion,
 }
 
@@ -96,8 +96,12 @@ func standing(p patient) *Finding {
 			"Other peers can reach this node. It is fetching the records that it should hold, and will then serve them.", "",
 		}
 	}
+	level := levelGood
+	if mostlySilent(p) != nil {
+		level = levelNote
+	}
 	return &Finding{
-		"serving", levelGood, "Reachable and serving",
+		"serving", level, "Reachable and serving",
 		"Other peers can reach this node. It guides their lookups, and holds its share of their records.", "",
 	}
 }
@@ -242,6 +246,17 @@ func badClock(p patient) *Finding {
 	}
 }
 
+func mostlySilent(p patient) *Finding {
+	if 2*p.Silent <= p.Listed || p.Role == lanternway.Joining || p.cutOff() {
+		return nil
+	}
+	return &Finding{
+		"silent", levelWarning, "Most members have stopped answering",
+		fmt.Sprintf("%d of the %d members around this node do not answer. Lookups and publishes may fail until they are back.", p.Silent, p.Listed),
+		"Ask them whether their nodes are running. If so, something blocks the way from this machine to theirs.",
+	}
+}
+
 // portsNeeded returns how many more peers strangers must be able to reach for records to be saved, if that is known.
 func (p patient) portsNeeded() int {
 	if p.Role == lanternway.Joining || p.cutOff() {
@@ -264,6 +279,9 @@ func tooFewPeers(p patient) *Finding {
 	}
 	if needed == 1 {
 		f.Title = "Saving needs one more open port"
+	}
+	if p.Silent >= needed {
+		f.Fix = "Ask the members who have stopped answering to start their nodes. The node then saves its records by itself."
 	}
 	if p.BehindRouters > 0 {
 		connected := p.members() + p.BehindRouters

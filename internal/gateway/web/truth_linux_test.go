@@ -155,6 +155,19 @@ func TestAWithdrawalThatIsNotSavedSaysSo(t *testing.T) {
 	b.shows("#invite-said .alarm", "No member")
 }
 
+func TestThePageSaysThatMostMembersHaveStopped(t *testing.T) {
+	network := testnet(t, 9)
+	b := pageOf(t, network[1])
+	for _, n := range network[3:] {
+		must(t, n.Close())
+	}
+	b.enter(searchBox, keyNumber(0).String())
+	b.shows("#diagnosis", "Most members have stopped answering")
+	if b.count("#diagnosis .good") > 0 {
+		t.Error("the headline is still green")
+	}
+}
+
 func TestABlockedOwnerIsNotTakenForNobody(t *testing.T) {
 	network := testnet(t, 8)
 	provide(t, network[1], keyNumber(0), "/ip4/192.0.2.7/tcp/1", time.Hour)
