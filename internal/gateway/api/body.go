@@ -19,28 +19,36 @@ import (
 
 // readBody leaves v as it is if there is no body.
 func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
-	return readBodyWithin(w, r, maxBody, v, example)
-}
-
-func readBodyWithin(w http.ResponseWriter, r *http.Request, limit int64, v any, example string) error {
-	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, limit)))
+	body, err := readText(w, r, maxBody)
 	if err != nil {
-		return invalid("%w; it may have %d bytes", err, limit)
-	}
-	if !utf8.Valid(body) || hasLoneSurrogate(body) { // The decoder would change such text without a word.
-		return invalid("the body must be UTF-8, with no \\u escape that is half of a pair")
+		return err
 	}
 	// A mistyped field would otherwise publish something that was not meant.
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(v); {
-	case errors.Is(err, io.EOF):
-	case errors.Is(err, lanternway.ErrInvalid):
-		return err
-	case err != nil || !json.Valid(body):
-		return invalid("the body must be JSON like %s, with no other fields: %.200s", example, faultIn(err))
+	if err := decoder.Decode(v); !errors.Is(err, io.EOF) && (err != nil || !json.Valid(body)) {
+		return unlike(example, err)
 	}
 	return nil
+}
+
+func readText(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+	body, err := io.ReadAll(usertext.NewReader(http.MaxBytesReader(w, r.Body, limit)))
+	if err != nil {
+		return nil, invalid("%w; it may have %d bytes", err, limit)
+	}
+	if !utf8.Valid(body) || hasLoneSurrogate(body) { // The decoder would change such text without a word.
+		return nil, invalid("the body must be UTF-8, with no \\u escape that is half of a pair")
+	}
+	return body, nil
+}
+
+// unlike returns the error for a body that could not be decoded.
+func unlike(example string, err error) error {
+	if errors.Is(err, lanternway.ErrInvalid) {
+		return err
+	}
+	return invalid("the body must be JSON like %s, with no other fields: %.200s", example, faultIn(err))
 }
 
 // faultIn says what is wrong with a body, without naming Go's types.

@@ -38,6 +38,17 @@ func (k *keyTexts) UnmarshalJSON(list []byte) error {
 	return json.Unmarshal(list, (*[]string)(k))
 }
 
+// keysField is the name of the one field of Lookups.
+type keysField struct{}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (*keysField) UnmarshalText(name []byte) error {
+	if !bytes.EqualFold(name, []byte("keys")) {
+		return fmt.Errorf("unknown field %.80q", name)
+	}
+	return nil
+}
+
 // skipped is any JSON value, and takes no memory.
 type skipped struct{}
 
@@ -96,8 +107,14 @@ func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
 func readLookups(w http.ResponseWriter, r *http.Request) (texts []string, list []lanternway.Content, err error) {
 	var body Lookups
 	const example = `{"keys": ["c12fe1c06bba254a9dc9f519b335aa7c1367a88a"]}`
-	if err := readBodyWithin(w, r, maxLookupsBody, &body, example); err != nil {
+	text, err := readText(w, r, maxLookupsBody)
+	if err != nil {
 		return nil, nil, err
+	}
+	// Only a Decoder can refuse unknown fields by itself, and it would copy this long body several times.
+	var fields map[keysField]skipped
+	if err := cmp.Or(json.Unmarshal(text, &body), json.Unmarshal(text, &fields)); err != nil && len(text) > 0 {
+		return nil, nil, unlike(example, err)
 	}
 	if len(body.Keys) == 0 {
 		return nil, nil, errLookupCount

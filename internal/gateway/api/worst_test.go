@@ -16,6 +16,9 @@ import (
 func TestTheWorstInputsTakeLittleMemoryAndTime(t *testing.T) {
 	testnet, _ := startNetwork(t, 8)
 	routes := Routes(testnet.Nodes[0])
+	for _, other := range testnet.Nodes[1:] {
+		other.Close() // What they allocate would be counted too.
+	}
 	const file = "--B\r\nContent-Disposition: form-data; name=%q; filename=\"a.torrent\"\r\n\r\n"
 	const end, key = "\r\n--B--\r\n", `{"keys": ["bafkqaaa"], `
 	for _, c := range []struct {
@@ -25,6 +28,7 @@ func TestTheWorstInputsTakeLittleMemoryAndTime(t *testing.T) {
 		{"POST /v1/lookups", `{"keys": ["z`, "2", `"]}`, maxLookupsBody},
 		{"POST /v1/lookups", `{"keys": [`, `"",`, `""]}`, maxLookupsBody},
 		{"POST /v1/lookups", `{"keys": `, "[", "", maxLookupsBody},
+		{"POST /v1/lookups", key, `"limit": 0, `, `"limit": 0}`, maxLookupsBody},
 		{"POST /v1/batch", `{"keys": ["/ipfs/z`, "2", `"]}`, maxBody},
 		{"POST /v1/batch", key + `"addresses": ["/p2p/Qm`, "2", `"]}`, maxBody},
 		{"POST /v1/batch", key + `"addresses": [`, `"/tls",`, `"/tls"]}`, maxBody},
