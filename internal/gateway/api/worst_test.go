@@ -10,11 +10,18 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/lanternway"
 )
 
 // Each input is as long as its route allows, and then ten times that. Decoding one of the long words takes minutes.
 func TestTheWorstInputsTakeLittleMemoryAndTime(t *testing.T) {
-	testnet, _ := startNetwork(t, 8)
+	// It must not run in parallel, since it counts all that the process allocates.
+	testnet, err := lanternway.StartTestnet(t.Context(), 8)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer testnet.Close()
 	routes := Routes(testnet.Nodes[0])
 	for _, other := range testnet.Nodes[1:] {
 		other.Close() // What they allocate would be counted too.
