@@ -31,7 +31,7 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
-	// Silent counts the members around it who are still listed, and have stopped answering. Listed counts them all.
+	// Listed counts the members around the node, and Silent those of them who have stopped answering.
 	Silent, Listed int
 	// Unheard is for how long no other peer has answered.
 	Unheard time.Duration

@@ -4,7 +4,8 @@ package presence
 // While there are no more members than a peer has witnesses, those are all such peers in the network.
 func (w *Witness) Unlisted() (count int) {
 	for _, peer := range w.watched {
-		if _, listedSince := w.members.Get(peer.position); peer.unlisted && !listedSince && w.env.Since(peer.heard) < Lifetime {
+		_, listedSince := w.members.Get(peer.position)
+		if peer.unlisted && !listedSince && w.env.Since(peer.heard) < Lifetime {
 			count++
 		}
 	}

@@ -38,6 +38,8 @@ const (
 const (
 	// settling is how long a new node is given to show what it can do.
 	settling = 30 * time.Second
+	// hush is a silence that means something, since an idle node asks for a sign of life after 15 seconds at most.
+	hush = 18 * time.Second
 	// listing is how long it is given to list the members of its zone, once peers answer.
 	listing = 10 * time.Minute
 	// farOff is the error in a clock that is worth a warning.
@@ -247,12 +249,18 @@ func badClock(p patient) *Finding {
 }
 
 func mostlySilent(p patient) *Finding {
-	if 2*p.Silent <= p.Listed || p.Role == lanternway.Joining || p.cutOff() {
+	detail := fmt.Sprintf("%d of the %d members around this node do not answer.", p.Silent, p.Listed)
+	switch {
+	case p.Role == lanternway.Joining || p.cutOff():
+		return nil
+	case p.Unheard > hush && p.KnowsOthers:
+		detail = fmt.Sprintf("None has answered for over %.0f seconds.", hush.Seconds())
+	case 2*p.Silent <= p.Listed:
 		return nil
 	}
 	return &Finding{
 		"silent", levelWarning, "Most members have stopped answering",
-		fmt.Sprintf("%d of the %d members around this node do not answer. Lookups and publishes may fail until they are back.", p.Silent, p.Listed),
+		detail + " Lookups and publishes may fail until they are back.",
 		"Ask them whether their nodes are running. If so, something blocks the way from this machine to theirs.",
 	}
 }

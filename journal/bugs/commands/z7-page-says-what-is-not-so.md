@@ -6,7 +6,7 @@
 
 **Cause.** The page took the node's acceptance for the outcome, and waited without limit. It sent keys before names, and replaced every invisible character.
 
-**Fix.** It follows each withdrawal until that is saved, and offers to withdraw info hashes of one name together. Requests have time limits. A finding says that most members are silent. Names go first. Joiners are kept, and lists are mended in place.
+**Fix.** It follows each withdrawal until that is saved, and offers to withdraw info hashes of one name together. Requests have time limits. A finding says that most members are silent, or that none has answered for 18 s. Names go first. Joiners are kept, and lists are mended in place.
 
 **Test.** The browser tests in `truth_linux_test.go`.
 
