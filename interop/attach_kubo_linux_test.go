@@ -36,7 +36,7 @@ func kubosSettingsStayAndComeBack(t *testing.T, internet *testbed.Internet) {
 		h.Run(ipfs, "config", name, value)
 	}
 	h.Run(ipfs, "config", "--json", "Bootstrap", `["auto", "`+peer+`"]`)
-	h.Run(ipfs, "config", "Routing.Type", "none")
+	h.Run(ipfs, "config", "--json", "Routing", strings.ReplaceAll(routing, "lanternway", "mine"))
 	before := settingsIn(t, h.Run(ipfs, "config", "show"))
 
 	attachKubo(t, internet, h)

@@ -66,7 +66,7 @@ func (changes kuboChanges) record(c kuboConfig, settings map[string]any) error {
 		case name == routersSetting: // The user's routers stay, so there is nothing to remember.
 		case changed && !changes.isUsers(c, name):
 			changes[name] = kuboChange{earlier.Was, value}
-		case !c.has(name, value) || value == nil:
+		case !c.has(name, value), value == nil, name == routingSetting && c.unrouted() == nil:
 			changes[name] = kuboChange{c.get(name), value}
 		}
 	}

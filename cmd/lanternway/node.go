@@ -177,6 +177,7 @@ func answerCallers(
 	go router.TendRelays(ctx)
 	go router.CatchUp(ctx)
 	go router.TendDownloads(ctx)
+	go router.TendAddresses(ctx)
 	return stop
 }
 

@@ -2,6 +2,7 @@ package door
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"net"
@@ -35,6 +36,19 @@ func isClosed(conn net.Conn) (closed bool) {
 		})
 	}
 	return closed
+}
+
+// IsFleeting reports whether ip is one of this machine's IPv6 addresses that is temporary or deprecated (RFC 8981).
+func IsFleeting(ip netip.Addr) bool {
+	table, _ := os.ReadFile("/proc/net/if_inet6")
+	for line := range strings.Lines(string(table)) {
+		// The fields are the address, the interface, the length of the prefix, the scope and the flags.
+		if fields := strings.Fields(line); len(fields) > 4 && fields[0] == hex.EncodeToString(ip.AsSlice()) {
+			flags, _ := strconv.ParseUint(fields[4], 16, 32)
+			return flags&(unix.IFA_F_TEMPORARY|unix.IFA_F_DEPRECATED) != 0
+		}
+	}
+	return false
 }
 
 // descriptorLimit returns how many files the process may have open.

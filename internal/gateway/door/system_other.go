@@ -22,6 +22,9 @@ func sameProcess(_, _ Socket) bool { return true }
 
 func isOpaque(Socket) bool { return true }
 
+// IsFleeting reports false, since only Linux is asked which addresses are temporary.
+func IsFleeting(netip.Addr) bool { return false }
+
 func descriptorLimit() int { return math.MaxInt32 }
 
 func isOwnCommand(*Socket) bool { return false }

@@ -136,13 +136,14 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 	sockets := sys.sockets(call)
 	isKuboHere := call.isIPFS() && call.Listens && call.Caller.Socket != nil
 	isOpaque := isKuboHere && !slices.ContainsFunc(sockets, call.names) && sys.isOpaque(call)
-	if call.Name != "" {
+	if call.Name != "" && call.Peer == "" {
 		call = r.identified(call, sockets, isOpaque)
 	}
-	if isOpaque && !slices.ContainsFunc(sockets, call.names) {
-		sockets = nil // They may all be other programs'.
+	all := sys.links()
+	if isOpaque {
+		sockets = r.believable(call, sockets, all)
 	}
-	s := sourceOf(call, sys.links(), sockets)
+	s := sourceOf(call, all, sockets)
 	s.Mark, _ = sys.mark(s, sys.rules().marks)
 	if call.Caller.IsUnread() || (sys.failure() != nil && !s.isBlind()) {
 		return "", ErrUnread
@@ -167,6 +168,7 @@ func (r *Rule) admit(call Call, s source, sockets []socket) (string, error) {
 				r.state.sight(sighting{Program: s.Program, Cover: c}) // Those leases may have been this program's.
 			}
 		}
+		r.state.Pasts[id] = past{Plain: r.state.isApart(s, r.system())}
 		r.file.save(r.state)
 		select {
 		case r.wake <- struct{}{}:
@@ -193,11 +195,14 @@ func (r *Rule) LeadsOut(ips []netip.Addr) bool {
 	})
 }
 
-// IsInVPN reports whether the node may be going out by one.
+// IsInVPN reports whether the node may be going out by one, or is likely to again.
 func (r *Rule) IsInVPN() bool {
+	r.mu.Lock()
+	isExpected := r.device != "" || len(r.state.Sightings) > 0
+	r.mu.Unlock()
 	sys := r.system()
 	f := r.readFooting(sys)
-	return slices.ContainsFunc(f.exits, f.goesByTunnel) || sys.failure() != nil
+	return isExpected || slices.ContainsFunc(f.exits, f.goesByTunnel) || sys.failure() != nil
 }
 
 // IsInVPN is [Rule.IsInVPN] for a node that has no Rule.
@@ -240,7 +245,7 @@ func (r *Rule) review() {
 	r.gather()
 	changed := false
 	for id, e := range r.evidence {
-		changed = r.state.remember(id, e, r.footing) || changed
+		changed = r.state.remember(id, e, r.footing, r.system()) || changed
 	}
 	verdicts := map[string]verdict{}
 	for id, e := range r.evidence {

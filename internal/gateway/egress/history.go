@@ -3,6 +3,8 @@ package egress
 import (
 	"net/netip"
 	"slices"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // When a VPN drops, a program falls back to the home's line, and its sockets and routes then show nothing against it.
@@ -12,6 +14,7 @@ import (
 type sighting struct {
 	Program string `json:"program"`
 	Peer    string `json:"peer,omitempty"`
+	Port    uint16 `json:"port,omitempty"`
 	Cover   cover  `json:"cover"`
 }
 
@@ -21,14 +24,15 @@ type past struct {
 	At []netip.Addr `json:"at,omitempty"`
 	// Cover is what it was last seen under.
 	Cover cover `json:"cover,omitempty"`
-	// Plain says that it has been published under none, and that none has been seen at its port since.
+	// Plain says that it is known not to be the program of any sighting.
 	Plain bool `json:"plain,omitempty"`
 }
 
 // remember takes the evidence on a source, and reports whether anything has changed.
-func (s *state) remember(id string, e evidence, f footing) (changed bool) {
+func (s *state) remember(id string, e evidence, f footing, sys system) (changed bool) {
 	from, now := s.Sources[id], e.shared
-	isExcused := len(s.unanswered(from, e.doubts, f)) == 0
+	// What the user has confirmed at any address is nothing new.
+	isExcused := len(s.unanswered(from, e.doubts, footing{})) == 0
 	if e.own != "" && !isExcused && now != inVPN {
 		now = e.own
 	}
@@ -40,9 +44,11 @@ func (s *state) remember(id string, e evidence, f footing) (changed bool) {
 	if now == "" {
 		return true
 	}
-	s.sight(sighting{from.Program, from.Peer, now})
+	s.sight(sighting{from.Program, from.Peer, from.Port, now})
+	receivers := sys.receivers()
 	for other, its := range s.Sources {
-		if its.Program == from.Program && its.Peer == from.Peer && its.Port == from.Port {
+		runsBeside := its.Port != from.Port && len(listenersAt(its.Port, receivers)) > 0
+		if its.Program == from.Program && its.Peer == from.Peer && !runsBeside {
 			s.change(other, func(p *past) { p.Plain = false })
 		}
 	}
@@ -63,27 +69,58 @@ func (s *state) change(id string, change func(*past)) {
 
 func (s *state) sight(seen sighting) {
 	if len(s.Sightings) >= maxSources && !slices.Contains(s.Sightings, seen) {
-		seen.Peer = "" // A program may take a new ID at each start.
+		seen.Peer, seen.Port = "", 0 // A program may take new ones at each start.
 	}
 	if !slices.Contains(s.Sightings, seen) {
 		s.Sightings = append(s.Sightings, seen)
 	}
 }
 
-// coversOf returns those under which a source's program may have been. Peer IDs tell programs apart. Without them,
-// all of one name count as one, but for a source that was published plainly before another was seen at another port.
+// coversOf returns those under which a source's program may have been. A program can change its port and its peer ID,
+// so all of one name count as one until they are shown not to be.
 func (s *state) coversOf(id string) (covers []cover) {
 	from := s.Sources[id]
 	for _, seen := range s.Sightings {
-		mayBeIts := seen.Program == from.Program && !s.Pasts[id].Plain
-		if seen.Peer != "" && from.Peer != "" {
-			mayBeIts = seen.Peer == from.Peer
-		}
-		if mayBeIts {
+		isSamePeer := from.Peer != "" && seen.Peer == from.Peer
+		if isSamePeer || (seen.Program == from.Program && !s.Pasts[id].Plain) {
 			covers = append(covers, seen.Cover)
 		}
 	}
 	return covers
+}
+
+// isApart reports whether a source is not the program that has been sighted under its name. That is so if its peer is
+// known not to be, or if the other is still listening in its tunnel at another port.
+func (s *state) isApart(from source, sys system) bool {
+	isOthers := func(seen sighting) bool { return seen.Program != from.Program }
+	sighted := slices.DeleteFunc(slices.Clone(s.Sightings), isOthers)
+	if len(sighted) == 0 {
+		return false
+	}
+	for id, its := range s.Sources {
+		if from.Peer != "" && its.Peer == from.Peer && s.Pasts[id].Plain {
+			return true
+		}
+	}
+	all, receivers := sys.links(), sys.receivers()
+	return !slices.ContainsFunc(sighted, func(seen sighting) bool {
+		return seen.Port == from.Port || !all.confine(listenersAt(seen.Port, receivers))
+	})
+}
+
+func listenersAt(port uint16, receivers []door.Socket) []door.Socket {
+	return slices.DeleteFunc(slices.Clone(receivers), func(l door.Socket) bool { return l.UDP || l.At.Port() != port })
+}
+
+// confine reports whether the sockets at one port are, in one IP version, all bound to tunnels.
+func (all links) confine(listeners []door.Socket) bool {
+	var sockets []socket
+	for _, l := range listeners {
+		sockets = append(sockets, socket{Socket: l})
+	}
+	return slices.ContainsFunc(byVersion(all.bindingsOf(sockets)), func(group []binding) bool {
+		return len(all.inTunnels(group)) == len(group)
+	})
 }
 
 // judge weighs the evidence on a source, what its program has done before, and what the user has said.

@@ -41,6 +41,8 @@ type machine struct {
 	leavesOut bool
 	// isService says that the node may look into no process.
 	isService bool
+	// running has the sockets of all programs.
+	running []door.Socket
 	// failing makes every reading fail.
 	failing   error
 	listening []socket
@@ -105,7 +107,23 @@ func (m *machine) links() (all links) {
 	return all
 }
 
-func (m *machine) sockets(Call) []socket { return m.listening }
+// sockets also has the caller go on listening, in place of whoever had its port.
+func (m *machine) sockets(Call) []socket {
+	m.locked(func() {
+		for _, s := range m.listening {
+			m.running = slices.DeleteFunc(m.running, func(l door.Socket) bool { return l.At.Port() == s.At.Port() })
+		}
+		for _, s := range m.listening {
+			m.running = append(m.running, s.Socket)
+		}
+	})
+	return slices.Clone(m.listening)
+}
+
+func (m *machine) receivers() (all []door.Socket) {
+	m.locked(func() { all = slices.Clone(m.running) })
+	return all
+}
 
 func (m *machine) isOpaque(Call) bool { return m.isService }
 

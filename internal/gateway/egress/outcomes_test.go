@@ -80,14 +80,14 @@ func TestAProgramThatWasBoundToAVPNDoesNotFallBackAndTakesNoOtherWithIt(t *testi
 		other := m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000))
 		m.hold(m.callFrom(lo, "10.8.0.2", "::"))
 		m.hold(fromKubo(m.callFrom(lo, "10.8.0.2", "::"), "10.8.0.2:6881"))
-		m.restart()
-		m.expect(m.hold(m.callFrom(lo, "::")), suspended)
-		m.expect(m.hold(fromKubo(m.callFrom(lo, "::"), "[::1]:6881")), suspended)
-		m.expect(other, at(home))
 		second := fromKubo(m.atPort(m.callFrom(lo, "0.0.0.0"), 4002), "192.168.1.2:4002")
 		second.Peer = "12D4"
 		m.expect(m.hold(second), at(home))
 		m.expect(m.hold(nameFrom(second)), at(home))
+		m.restart()
+		m.expect(m.hold(m.callFrom(lo, "::")), suspended)
+		m.expect(m.hold(fromKubo(m.callFrom(lo, "::"), "[::1]:6881")), suspended)
+		m.expect(other, at(home))
 	})
 }
 
@@ -154,13 +154,14 @@ func TestAProgramThatAMarkMayKeepOutOfTheVPNNeedsTheUsersWord(t *testing.T) {
 func TestTheEarlierFileKeepsWhoHasHiddenAndWhatWasConfirmed(t *testing.T) {
 	story(t, func(m *machine) {
 		os.WriteFile(m.path, fmt.Appendf(nil, `{
-			"sources": {"a": {"program": "client", "peer": "12D3", "user": 1}, "b": {"program": "kubo", "peer": "ipns", "user": 1}},
+			"sources": {"a": {"program": "client", "user": 1}, "c": {"program": "client", "peer": "12D3", "user": 1}, "b": {"program": "kubo", "peer": "ipns", "user": 1}},
 			"latest": {"ipns": "b"}, "hiding": {"client": true, "kubo": true},
 			"confirmations": [{"program": "client", "doubt": {"kind": "marked"}, "prefixes": ["%s/32"]}]}`, home), 0o600)
-		m.change(func() { m.leased["a"], m.leased["b"], m.selective = 1, 1, true })
+		m.change(func() { m.leased["a"], m.leased["b"], m.leased["c"], m.selective = 1, 1, 1, true })
 		m.restart()
 		m.seenAt(home)
 		m.expect("a", at(home))
+		m.expect("c", at(home))
 		m.change(func() { m.selective = false })
 		m.restart()
 		m.seenAt(home)
@@ -176,7 +177,8 @@ func TestAServiceTakesNoOtherProgramsSocketForKubos(t *testing.T) {
 			c.Listens = true
 			return m.hold(c)
 		}
-		m.expect(hold(nameFrom(m.atPort(m.callFrom(lo, "0.0.0.0"), kubosPort)), "172.17.0.1:7000"), at(home))
+		m.expect(hold(nameFrom(m.atPort(m.callFrom(lo, "0.0.0.0"), 4002)), "172.17.0.1:7000"), at(home))
+		m.expect(hold(nameFrom(m.callFrom(lo, "0.0.0.0")), "10.8.0.2:4003"), suspended)
 		m.expect(hold(fromKubo(m.callFrom(lo), exitIP+":4001"), "0.0.0.0:22000"), suspended)
 		m.expect(hold(nameFrom(m.callFrom(lo)), "0.0.0.0:22000"), suspended)
 	})
@@ -206,5 +208,75 @@ func TestAConfirmationStaysWithItsKuboWhenContainersSwapAddresses(t *testing.T) 
 		m.expect(earlier, at(home))
 		m.Revoke(m.t.Context(), "kubo@172.17.0.3")
 		m.expect(earlier, suspended)
+	})
+}
+
+func TestANewPeerIDOrAnEarlierPortDoesNotMakeAnotherProgram(t *testing.T) {
+	story(t, func(m *machine) {
+		m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000))
+		m.change(func() { m.running = nil })
+		m.hold(m.callFrom(lo, "10.8.0.2"))
+		m.hold(fromKubo(m.callFrom(lo, "10.8.0.2"), "10.8.0.2:6881"))
+		m.change(func() { m.running = nil })
+		m.expect(m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000)), suspended)
+		rotated := fromKubo(m.atPort(m.callFrom(lo, "0.0.0.0"), 4002), "192.168.1.2:4002")
+		rotated.Peer = "12D4"
+		m.expect(m.hold(rotated), suspended)
+	})
+}
+
+func TestAConfirmationOutlastsATrip(t *testing.T) {
+	story(t, func(m *machine) {
+		m.change(func() { m.usersWay = "wlan0" })
+		id := m.hold(m.callFrom(lo, "0.0.0.0"))
+		m.confirm("client", home)
+		m.seenAt(elsewhereIP)
+		m.expect(id, suspended)
+		m.seenAt(home)
+		m.expect(id, at(home))
+	})
+}
+
+func TestALinkThatComesLaterMakesNoLineAVPN(t *testing.T) {
+	var memory linkMemory
+	for _, gateways := range [][]int{nil, {1}} {
+		all := links{{index: 1, name: "wlan0"}, {index: 2, name: "ppp0"}}
+		all.markCarried(gateways)
+		if memory.apply(all); all.isTunnel("ppp0") {
+			t.Errorf("with gateways on %v, the line is a tunnel", gateways)
+		}
+	}
+}
+
+func TestAProgramHasGoneOnlyIfItsSocketsAreSeenToHave(t *testing.T) {
+	story(t, func(m *machine) {
+		distant := m.hold(fromAContainer)
+		m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000))
+		id := m.hold(fromKubo(m.callFrom(lo, "0.0.0.0"), "192.168.1.2:6881"))
+		before := m.HasGone(id)
+		if m.change(func() { m.running = m.running[:1] }); before || !m.HasGone(id) || m.HasGone(distant) {
+			t.Errorf("running: %t, stopped: %t, in a container: %t", before, m.HasGone(id), m.HasGone(distant))
+		}
+	})
+}
+
+func TestAMappedKuboFollowsAServiceNode(t *testing.T) {
+	story(t, func(m *machine) {
+		call := fromKubo(m.callFrom(lo, "0.0.0.0"), home+":24001")
+		m.isService, call.Listens = true, true
+		id := m.hold(call)
+		m.seenAt(elsewhereIP)
+		m.expect(id, at(elsewhereIP))
+	})
+}
+
+func TestAVPNThatIsDownIsExpectedBack(t *testing.T) {
+	story(t, func(m *machine) {
+		m.hold(m.callFrom(lo, "0.0.0.0"))
+		before := m.IsInVPN()
+		m.goOut("tun0", exitIP)
+		if m.goOut("eth0", home); before || !m.IsInVPN() {
+			t.Errorf("before the VPN: %t, and after it: %t", before, m.IsInVPN())
+		}
 	})
 }

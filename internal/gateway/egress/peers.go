@@ -4,17 +4,16 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // A call that publishes an IPNS name gives neither a peer ID nor addresses. This file finds whose it is by its
 // sockets, so that it is judged as that program's files are.
 
-const (
-	// maxNamed is how many of a peer's addresses are remembered.
-	maxNamed = 64
-	// kubosPort is where Kubo listens by default. It stands in for the addresses of one that has provided nothing.
-	kubosPort = 4001
-)
+// maxNamed is how many of a peer's addresses are remembered.
+const maxNamed = 64
 
 // A lastCall is what an IPFS peer has last named, and the sockets that it had for that.
 type lastCall struct {
@@ -49,11 +48,12 @@ func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
 	lacks := func(at netip.AddrPort) bool {
 		return !slices.ContainsFunc(sockets, func(s socket) bool { return s.callers && s.At == at })
 	}
-	if isOpaque {
-		call.Named = []netip.AddrPort{netip.AddrPortFrom(netip.IPv4Unspecified(), kubosPort)}
-	}
 	showsNoSockets := isOpaque || call.Caller.Socket == nil
-	for _, peer := range slices.Sorted(maps.Keys(r.state.Peers)) {
+	peers := slices.Sorted(maps.Keys(r.state.Peers))
+	if _, isKnown := r.state.Latest[call.Name]; isKnown && showsNoSockets {
+		call.Peer, peers = call.Name, []string{call.Name}
+	}
+	for _, peer := range peers {
 		last, id := r.state.Peers[peer], r.state.Latest[peer]
 		mayBeIts := (showsNoSockets || len(last.Sockets) > 0) && r.state.Sources[id].Program == call.program()
 		if !mayBeIts || slices.ContainsFunc(last.Sockets, lacks) {
@@ -62,11 +62,43 @@ func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
 		if call.Peer == "" || peer == call.Name || r.verdicts[id].standing == Withheld {
 			call.Peer, call.Named = peer, last.Named
 		}
-		if peer == call.Name {
-			break
-		}
 	}
 	return call
+}
+
+// believable returns those of a user's sockets that may be taken for a Kubo's, where the node cannot look into its
+// process. Beyond those at ports that it has named, they are the unbound ones, unless there is a sign that it hides.
+func (r *Rule) believable(call Call, sockets []socket, all links) []socket {
+	var unnamed []door.Socket
+	for _, s := range sockets {
+		if !call.names(s) {
+			unnamed = append(unnamed, s.Socket)
+		}
+	}
+	isConfined := func(l door.Socket) bool { return all.confine(listenersAt(l.At.Port(), unnamed)) }
+	namesNode := slices.ContainsFunc(r.node.PublicAddresses(), func(a lanternway.PublicAddress) bool {
+		return slices.Contains(publicIn(call.Named), a.IP)
+	})
+	switch hasNamed := len(unnamed) < len(sockets); {
+	case hasNamed && call.Peer == call.Name:
+		return sockets
+	case slices.ContainsFunc(unnamed, isConfined), call.Name == "" && !namesNode:
+		return nil
+	case hasNamed:
+		return sockets
+	}
+	return slices.DeleteFunc(sockets, func(s socket) bool { return s.UDP || !s.At.Addr().IsUnspecified() })
+}
+
+// HasGone reports whether the IPFS program behind a source is seen to have none of its sockets any more.
+func (r *Rule) HasGone(source string) bool {
+	receivers := r.system().receivers()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, isKnown := r.state.Sources[source]
+	isIts := func(l door.Socket) bool { return slices.Contains(r.state.Peers[s.Peer].Sockets, l.At) }
+	canBeSeen := isKnown && s.Unseen == "" && len(receivers) > 0
+	return canBeSeen && !slices.ContainsFunc(receivers, isIts)
 }
 
 // noteLast takes a peer's latest provide, and reports whether that is news.

@@ -241,6 +241,8 @@ func (*hostSystem) sockets(call Call) (found []socket) {
 
 func (*hostSystem) isOpaque(call Call) bool { return call.Caller.IsOpaque() }
 
+func (*hostSystem) receivers() []door.Socket { return door.Receivers() }
+
 func publicIn(named []netip.AddrPort) (ips []netip.Addr) {
 	for _, at := range named {
 		if ip := at.Addr(); ip.IsGlobalUnicast() && !ip.IsPrivate() {

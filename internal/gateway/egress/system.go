@@ -6,13 +6,18 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // A system answers questions about the machine's network. Each look takes a new one, and tests have their own.
 type system interface {
 	links() links
 	sockets(Call) []socket
-	// isOpaque says that those are all the user's, since the node cannot tell which are the caller's.
+	// receivers returns those of all programs.
+	receivers() []door.Socket
+	// isOpaque says that a call's sockets are all the user's, since the node cannot tell which are the caller's.
 	isOpaque(Call) bool
 	// mark returns the firewall mark of a source's packets, and whether the node may see that.
 	mark(source, []markMatch) (uint32, bool)
@@ -96,8 +101,35 @@ func (h *hostSystem) links() (all links) {
 	}
 	if slices.ContainsFunc(all, link.isPPP) {
 		all.markCarried(h.gateways())
+		if h.err == nil {
+			firstLooks.apply(all)
+		}
 	}
 	return all
+}
+
+// A linkMemory has what each link, by its index, was first taken for. A VPN has its carrier from the start, so
+// another link that comes or goes later says nothing.
+type linkMemory struct {
+	mu      sync.Mutex
+	carried map[int]bool
+}
+
+var firstLooks linkMemory
+
+func (m *linkMemory) apply(all links) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	carried := map[int]bool{}
+	for i, l := range all {
+		if was, isKnown := m.carried[l.index]; isKnown {
+			all[i].mayBeTunnel = was
+		}
+		if l.isPPP() {
+			carried[l.index] = all[i].mayBeTunnel
+		}
+	}
+	m.carried = carried
 }
 
 func (l link) isPPP() bool { return strings.HasPrefix(l.name, "ppp") }

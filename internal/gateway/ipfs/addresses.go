@@ -1,9 +1,11 @@
 package ipfs
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -95,28 +97,46 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 }
 
 // machinesIn looks at the public IPs of this machine's, other than the node's, that p names. A program that is bound to
-// nothing names every interface's. In a VPN those give the home away, and beside the node's own they only grow stale.
+// nothing names every interface's. In a VPN those give the home away, and temporary ones soon lead nowhere.
 // It returns those to replace for these reasons, and whether any is kept.
 func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
-	var named []netip.Addr
-	for _, at := range p.endpoints() {
-		if ip := at.Addr(); ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.Contains(named, ip) {
-			named = append(named, ip)
-		}
+	var seen []netip.Addr
+	for _, at := range rt.node.Summary().Addresses {
+		seen = append(seen, at.Addr())
 	}
-	public := rt.node.Summary().Addresses
-	for _, ip := range named {
-		var nodes netip.Addr
-		if at := slices.IndexFunc(public, func(at netip.AddrPort) bool { return at.Addr().Is4() == ip.Is4() }); at >= 0 {
-			nodes = public[at].Addr()
-		}
+	for _, at := range p.endpoints() {
+		ip := at.Addr()
 		switch {
-		case ip == nodes, !rt.rules.Allows(netip.AddrPortFrom(ip, 1)), !rt.isThisMachine(ip.String()):
-		case slices.Contains(named, nodes), rt.gate.IsInVPN():
+		case slices.Contains(seen, ip), !ip.IsGlobalUnicast(), ip.IsPrivate():
+			continue
+		case !rt.rules.Allows(netip.AddrPortFrom(ip, 1)), !rt.isThisMachine(ip.String()):
+		case rt.isFleeting(ip), rt.gate.IsInVPN():
 			replaced = append(replaced, ip)
 		default:
 			keeps = true
 		}
+		seen = append(seen, ip)
 	}
 	return replaced, keeps
+}
+
+// addressPeriod is how often the attached Kubo's published addresses are looked at.
+const addressPeriod = 30 * time.Second
+
+// TendAddresses has the attached Kubo provide its files again when their leases have an address that would now be
+// replaced, until ctx ends. Those leases are withheld once a VPN has come up.
+func (rt *Router) TendAddresses(ctx context.Context) {
+	for ticks := time.Tick(addressPeriod); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		k := rt.attached.get()
+		if id, err := parsePeerID(k.ID); err == nil {
+			if outdated, _ := rt.machinesIn(provide{addresses: rt.lastOf(id).Addresses}); len(outdated) > 0 {
+				k.reprovide(ctx)
+			}
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"slices"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -29,34 +28,16 @@ func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node) }
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
 
+func (ownProcess) HasGone(string) bool { return false }
+
 func (ownProcess) Publishes(context.Context, string) bool { return true }
 
 // Provide publishes for a day that the host with this ID is at some addresses and has some keys, which may be none.
 // It returns once all of that can be found.
 func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {
-	for _, key := range keys {
-		rt.makeRoomFor(id, key)
-	}
 	p := provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime}
 	p.replaced, _ = rt.machinesIn(p)
 	return rt.publish(ctx, p)
-}
-
-// makeRoomFor ends the lease of a host that has ended with an earlier process, if a key has no other room. A host
-// takes a new ID at each start unless it is given one.
-func (rt *Router) makeRoomFor(id PeerID, key lanternway.Key) {
-	isIts := func(h lease.Held) bool { return h.Client == id.String() }
-	others := slices.DeleteFunc(rt.leases.On(key, lease.Router), isIts)
-	if len(others) < lease.MaxPeers {
-		return
-	}
-	for _, h := range others {
-		other, _ := parsePeerID(h.Client)
-		if self, err := other.key(); err == nil && h.Source == "" && !rt.leases.IsFresh(self, lease.Router) {
-			rt.leases.Release(key, lease.Router, h.Client)
-			return
-		}
-	}
 }
 
 // FindProviders returns the peers in one page of a key's records, and the cursor for the next if there is one.

@@ -49,6 +49,7 @@ type Gate interface {
 	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
 	IsInVPN() bool
+	HasGone(source string) bool
 }
 
 // A Router answers requests under Path. It leaves it to the server around it to
@@ -62,6 +63,7 @@ type Router struct {
 	leases        *lease.Table
 	resolver      resolver
 	isThisMachine func(host string) bool
+	isFleeting    func(netip.Addr) bool
 	broker        *meet.Broker
 	attached      attachment
 	rules         network.Rules
@@ -79,6 +81,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
 		resolver: madns.DefaultResolver, broker: meet.New(node), isThisMachine: door.IsThisMachine,
+		isFleeting: door.IsFleeting,
 	}
 	rt.downloads = newDownloads()
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)
@@ -101,8 +104,8 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 func (rt *Router) CatchUp(ctx context.Context) {
 	lapsed := rt.leases.ExcuseOneRound(lease.Router, KubosPeriod)
 	// A Kubo that starts later sees by itself that its round is overdue.
-	if k := rt.attached.get(); lapsed[k.ID] && k.isRunning(ctx) {
-		_ = k.await(ctx, "routing/reprovide", nil, new(any)) // After a failure, its next round brings them back.
+	if k := rt.attached.get(); lapsed[k.ID] {
+		k.reprovide(ctx)
 	}
 }
 

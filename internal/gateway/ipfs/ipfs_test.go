@@ -115,6 +115,8 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 // An openGate has evidence for every program.
 type openGate struct{ isInVPN bool }
 
+func (openGate) HasGone(string) bool { return false }
+
 func (g openGate) IsInVPN() bool { return g.isInVPN }
 
 func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
@@ -355,13 +357,14 @@ func TestProvideNamesAddressesThatStrangersCanUse(t *testing.T) {
 func TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded(t *testing.T) {
 	const other, nodes, template = "/ip4/198.51.100.1/tcp/1", "/ip4/192.0.2.1/tcp/1", "/ip4/0.0.0.0/tcp/1"
 	for _, c := range []struct {
-		isInVPN     bool
-		named, want string
-	}{{false, other, other}, {true, other, template}, {false, other + `","` + nodes, template}} {
+		isInVPN, isFleeting bool
+		named, want         string
+	}{{false, false, other, other}, {true, false, other, template}, {false, true, other + `","` + nodes, template}} {
 		synctest.Test(t, func(t *testing.T) {
 			node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
 			rt := newRouter(t, node)
 			rt.gate, rt.isThisMachine = openGate{c.isInVPN}, func(string) bool { return true }
+			rt.isFleeting = func(netip.Addr) bool { return c.isFleeting }
 			ask(rt, "PUT", "providers/", "", provideBody(kubo, "", `"`+c.named+`"`))
 			if got := <-node.offers; fmt.Sprint(got.Addresses) != "["+c.want+"/p2p/"+kubo+"]" {
 				t.Errorf("%+v: published %v", c, got.Addresses)
@@ -542,7 +545,7 @@ func TestAnEarlierReleasesOfferForOnceIsNotCarriedOver(t *testing.T) {
 	})
 }
 
-func TestARoundIsMadeUpForWheneverTheNodeWasOff(t *testing.T) {
+func TestARoundIsMadeUpForWhileItsLeasesAreLive(t *testing.T) {
 	// A file may have been added an hour before the round, or its lease may be about to run out.
 	for _, off := range []time.Duration{2 * time.Hour, 23 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {

@@ -87,13 +87,24 @@ func (rt *Router) takeName(w http.ResponseWriter, r *http.Request, name PeerID) 
 		err = invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
 	} else {
 		err = rt.publishName(r.Context(), name, encoded, func() (string, error) {
-			return rt.admit(r, egress.Call{Name: name.String()})
+			return rt.admit(r, rt.callFor(r, name))
 		})
 	}
 	if errors.Is(err, lanternway.ErrInvalid) {
 		return fmt.Errorf("%w: %w", errBadRecord, err)
 	}
 	return err
+}
+
+// callFor returns the call for a name. A node that cannot see whose it is asks the attached Kubo if it has the key.
+func (rt *Router) callFor(r *http.Request, name PeerID) egress.Call {
+	call, k := egress.Call{Name: name.String()}, rt.attached.get()
+	if its, ok := rt.callOfAttached(r); ok && its.Caller.IsOpaque() && k.hasKey(r.Context(), name) {
+		if named := (provide{addresses: k.listening(r.Context())}).endpoints(); its.Caller.Socket != nil && len(named) > 0 {
+			call.Peer, call.Named = k.ID, named
+		}
+	}
+	return call
 }
 
 // PublishName publishes an IPNS record for a program in the node's own process, and returns once it is saved.

@@ -160,6 +160,24 @@ func (k Kubo) isRunning(ctx context.Context) bool {
 	return k.ID != "" && k.call(ctx, "id", nil, &reply) == nil && reply.ID == k.ID
 }
 
+// reprovide has k repeat its round now, if it is running, and returns when that is over.
+func (k Kubo) reprovide(ctx context.Context) {
+	if k.isRunning(ctx) {
+		_ = k.await(ctx, "routing/reprovide", nil, new(any)) // After a failure, there is its next round.
+	}
+}
+
+func (k Kubo) hasKey(ctx context.Context, name PeerID) bool {
+	var reply struct{ Keys []struct{ ID string } }
+	_ = k.call(ctx, "key/list", nil, &reply) // If it does not say, the call is judged as any other Kubo's.
+	for _, key := range reply.Keys {
+		if id, _ := parsePeerID(key.ID); id == name {
+			return true
+		}
+	}
+	return false
+}
+
 // listening returns where k listens by plain TCP and by plain QUIC, or nothing if it does not say.
 func (k Kubo) listening(ctx context.Context) (addresses []multiaddr.Multiaddr) {
 	var reply struct{ Strings []multiaddr.Multiaddr }

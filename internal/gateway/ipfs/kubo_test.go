@@ -61,6 +61,11 @@ func TestKubosRelaysFollowTheOffersAndTheUsersStay(t *testing.T) {
 	if settings, _ = start().DetachKubo(Kubo{ID: idOf(1)}); len(settings) > 0 || start().attached.get().ID != kubo {
 		t.Fatalf("another Kubo is given %v, or has detached this one", settings)
 	}
+	attached := start().attached.get()
+	if settings, err = start().DetachKubo(Kubo{}); fmt.Sprint(settings[RelaysSetting]) != "["+own+"]" || start().attached.get().ID != "" {
+		t.Fatal(settings, err)
+	}
+	start().attached.set(attached)
 	later := relayAt("192.0.2.98")
 	settings, err = start().DetachKubo(Kubo{ID: kubo, Relays: append(relays, later)})
 	if err != nil || fmt.Sprint(settings[RelaysSetting]) != fmt.Sprint([]string{own, later}) || start().attached.get().ID != "" {

@@ -210,6 +210,9 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	hold := func(key lanternway.Key) error {
 		outcome, _, err := rt.leases.Hold(key, leaseOn(key))
+		if errors.Is(err, lease.ErrCrowded) && rt.dropOneThatHasGone(key) {
+			outcome, _, err = rt.leases.Hold(key, leaseOn(key))
+		}
 		if err == nil && !p.entrusted {
 			outcomes = append(outcomes, outcome)
 		}
@@ -254,6 +257,19 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		}
 	}
 	return err
+}
+
+// dropOneThatHasGone ends the oldest lease on key whose program has ended, if there is one. A libp2p host takes a new
+// ID at each start unless it is given one. One in the node's own process has ended unless it has called since then.
+func (rt *Router) dropOneThatHasGone(key lanternway.Key) bool {
+	for _, h := range rt.leases.On(key, lease.Router) {
+		id, _ := parsePeerID(h.Client)
+		self, _ := id.key()
+		if rt.gate.HasGone(h.Source) || (h.Source == "" && !rt.leases.IsFresh(self, lease.Router)) {
+			return rt.leases.Release(key, lease.Router, h.Client)
+		}
+	}
+	return false
 }
 
 // awaitFindable returns once readers get a lease. A program asks only to be found, which it is in a network too small

@@ -199,7 +199,8 @@ func TestADoorHasBoundedRoomAndAWithdrawalFreesSome(t *testing.T) {
 			}
 		}
 		for number := range 100 {
-			if _, _, err := s.Hold(key(0), onPort(fmt.Sprint(number))); (err != nil) != (number >= MaxClients) {
+			want := map[bool]error{true: ErrCrowded}[number >= MaxClients]
+			if _, _, err := s.Hold(key(0), onPort(fmt.Sprint(number))); !errors.Is(err, want) {
 				s.Fatalf("a full table must still extend its leases, and push none out: %v", err)
 			}
 			time.Sleep(time.Millisecond)

@@ -6,8 +6,8 @@
 
 **Cause.** Kubo names the address of every interface, and the node kept any public one that was not its own.
 
-**Fix.** A public address of the machine's is replaced by the node's if the node is in a VPN, or if Kubo names the node's too. A lease that has kept one is withheld when a VPN comes up.
+**Fix.** A public address of the machine's is replaced by the node's if the node is in a VPN, has been in one, or if the address is temporary. A stable one stays, since a router may have opened the port only there. A lease that has kept one is withheld when a VPN comes up.
 
-**Cost.** Such leases are not published in the VPN until Kubo asks again.
+**Cost.** Such leases are not published in the VPN until Kubo asks again. An attached one is made to within 30 s.
 
 **Tests.** `TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded` in `ipfs`, and `TestRecordsWithAnAddressOfTheHomesDoNotFollowTheNodeIntoAVPN` in `egress`.

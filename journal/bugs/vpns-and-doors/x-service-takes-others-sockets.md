@@ -6,7 +6,7 @@
 
 **Cause.** A node that may not look into a process goes by its user, so every socket of that user passed for the caller's.
 
-**Fix.** Such a node takes only sockets at the ports that Kubo has named, in this call or in its last provide. For a Kubo that has provided nothing it takes port 4001.
+**Fix.** Such a node takes the sockets at the ports that Kubo has named, in this call or in its last provide, and asks the attached Kubo whether it has a name's key. The user's other sockets count only if they are unbound, no unexplained port is bound to a tunnel, and the call is for a name or names the node's address.
 
 **Cost.** Beside such a node, a Kubo that names neither a port of its own nor the node's address must be confirmed.
 

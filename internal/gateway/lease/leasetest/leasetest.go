@@ -262,7 +262,10 @@ func (l *Ledger) offerOf(r *ledger.Row) lanternway.Offer {
 	s, offer := l.Setting(), lanternway.Offer{Once: true}
 	for _, c := range r.Claims(s) {
 		for _, a := range c.Addresses {
-			address, _ := multiaddr.NewMultiaddrBytes(a) // The pieces of an IPNS record are none.
+			address, err := multiaddr.NewMultiaddrBytes(a)
+			if err != nil && len(r.Label) > 0 { // The row of an IPNS name has no label, and pieces in place of addresses.
+				panic(err)
+			}
 			offer.Addresses = append(offer.Addresses, address)
 		}
 		offer.Once = offer.Once && c.Lifetime == 0
