@@ -30,7 +30,7 @@ const firstRetry, lastRetry = 250 * time.Millisecond, 30 * time.Second
 // gets, changed or not. Any other error is the last thing that it yields. It ends without one when ctx does.
 //
 // q must have no Cursor, no Early, and no Limit above [DefaultLimit]. All of a node's watches together cost under
-// 1 kB a second while nothing changes.
+// 1 kB a second while nothing changes and the keys' holders confirm that.
 func (n *Node) Watch(ctx context.Context, key Key, q Query) iter.Seq2[Answer, error] {
 	return n.WatchContent(ctx, Content{Keys: []Key{key}}, q)
 }
