@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -389,6 +390,26 @@ func TestReadersWhoAskWhoIsOnlineLearnOfAMoveFromTheHeartbeat(t *testing.T) {
 			if got := r.Presence.Heartbeats.AddressesOf(saved, w.now); !slices.EqualFunc(got, want, slices.Equal) {
 				t.Errorf("the addresses are %x, want %x", got, want)
 			}
+		}
+	}
+}
+
+func TestABlockedOwnerWhoIsOnlineDoesNotEndTheSearchForOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	spammer, last := w.nodes[11], w.addAtHome(byPort).start()
+	spammer.save(renewed(0))
+	for range 40 {
+		last.kill()
+		last = w.addAtHome(byPort).start()
+		last.save(renewed(0))
+	}
+	w.run(2 * time.Minute)
+	q := Query{Key: content(0), Online: true, Blocked: func(key identity.Key) bool { return key == spammer.contact.Key }}
+	for _, reader := range w.nodes[:10] {
+		r := reader.await(reader.Lookup(reader.clock(), q))
+		if !slices.ContainsFunc(r.Records, func(r record.Record) bool { return r.Owner() == last.contact.Key }) {
+			t.Fatalf("the other provider who is online is not among the %d records (%v)", len(r.Records), r.Err)
 		}
 	}
 }

@@ -25,6 +25,9 @@ const (
 
 // A Checker finds out whether other peers are online.
 type Checker struct {
+	// Doubts reports whether the peer is a newcomer whose lists may have mostly liars.
+	Doubts func() bool
+
 	env      *env.Env
 	ep       *rpc.Endpoint
 	members  *membership.Members
@@ -42,7 +45,8 @@ type verdict struct {
 
 // NewChecker returns the Checker of the peer that has the given Beacon.
 func NewChecker(own *Beacon, table *routing.Table) *Checker {
-	return &Checker{own.env, own.ep, own.members, table, own, recent.New[identity.Key, verdict](verdicts)}
+	never := func() bool { return false }
+	return &Checker{never, own.env, own.ep, own.members, table, own, recent.New[identity.Key, verdict](verdicts)}
 }
 
 // lastHeartbeat returns the newest heartbeat of a peer's that is remembered, if any.
@@ -249,10 +253,16 @@ func (k *check) judge() State {
 	switch {
 	case 2*vouched > k.sources && !disputed:
 		return Online
-	case 2*denied >= k.sources && denied > 2*crowds && !k.ep.Strained():
+	case 2*denied >= k.sources && denied > 2*crowds && k.hearsNetwork():
 		return Gone
 	}
 	return Unknown
+}
+
+// hearsNetwork reports whether the witnesses who answer this peer are a fair sample of those whom an owner can reach.
+// They are not on the small side of a partition, nor in lists that the quickest members have filled.
+func (c *Checker) hearsNetwork() bool {
+	return !c.ep.Strained() && c.ep.Gauge.ResponseRate() >= rpc.Plenty && !c.Doubts()
 }
 
 func (k *check) count(list []wire.Contact, t testimony) int {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -69,6 +70,21 @@ func TestAReplayDoesNotTakeBackAMoveThatTheReaderHasSeen(t *testing.T) {
 	if s.Advance(verdictLifetime); s.locate() != newHome {
 		t.Error("the reader has gone back to the old address")
 	}
+}
+
+func TestAReplayDoesNotTakeBackAMoveAfterARestart(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := s.move()
+	s.Advance(4 * time.Second)
+	if s.locate() != newHome {
+		t.Fatal("the reader has not seen the move")
+	}
+	s.checker = NewChecker(s.checker.own, s.checker.table)
+	for _, liar := range s.members[1:] {
+		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
+	}
+	s.members[0].Lag = 200 * time.Millisecond
+	knownbug.Shows(t, "Q8", s.locate() == oldHome, "the reader went back to the old address")
 }
 
 func TestAWitnessCannotPutAnAddressIntoAHeartbeat(t *testing.T) {

@@ -314,3 +314,18 @@ func TestListersWhoCopyTheHonestDigestCannotKeepItsListFromAReader(t *testing.T)
 		s.expect(t, Online)
 	}
 }
+
+func TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline(t *testing.T) {
+	s := newScene(300, 0, false)
+	deny(s.members[:2*Witnesses])
+	s.checker.Doubts = func() bool { return true }
+	s.expect(t, Unknown)
+
+	s = newScene(300, 0, false)
+	deny(s.members[:2*Witnesses])
+	for i := range rpc.History {
+		s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%4 == 0)
+	}
+	s.reader.Endpoint.Gauge.Assume()
+	s.expect(t, Unknown)
+}

@@ -202,7 +202,11 @@ func (s *Search) reached(t time.Time) bool {
 	return false
 }
 
-func (s *Search) online(r record.Record) bool { return s.states[r.Owner()] == Online }
+// online reports whether r's owner is, and is of any use to the caller.
+func (s *Search) online(r record.Record) bool {
+	blocked := s.query.Blocked != nil && s.query.Blocked(r.Owner())
+	return s.states[r.Owner()] == Online && !blocked
+}
 
 func (s *Search) found() bool {
 	return slices.ContainsFunc(s.page.Records, s.online) || slices.ContainsFunc(s.further, s.online)

@@ -1,0 +1,15 @@
+# Q8: running owners were called offline, and a blocked owner hid the one who was online
+
+**Found by** models that tested histories and calls on real processes.
+
+**How it showed.** Nodes that joined while honest peers answered late called running owners offline. And where a blocked owner was online, first pages had only providers who had left.
+
+**Cause.** A check went by the reader's lists and by those who answered, however few those were. The search for someone online did not know who was blocked.
+
+**Fix.** "Offline" takes a reader that has no doubt about its lists, and has two fifths of its polls answered (`presence/check.go`). The search is told who is blocked, and reads on past them.
+
+**Cost.** Owners who have left are shown as unknown to a newcomer that doubts its lists, and while most listed members are silent.
+
+**What is left.** A reader that has restarted can be taken back to an owner's old address by a replayed heartbeat, for 40 s after the move.
+
+**Tests.** `TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline` in `presence`, and `TestABlockedOwnerWhoIsOnlineDoesNotEndTheSearchForOne` in `internal/dht`.
