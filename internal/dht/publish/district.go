@@ -178,7 +178,7 @@ func (p *Publisher) askListers(job *rpc.Job, d *district) {
 			}
 		}
 		if 2*len(lists) > max(len(listers), routing.Paths) {
-			d.list, d.delegates = agreedList(lists), newPanel(p.env.Now(), answering)
+			d.list, d.delegates = agreedList(lists, max(len(listers), routing.Paths)), newPanel(p.env.Now(), answering)
 		}
 		d.located()
 	})
@@ -204,9 +204,10 @@ func (p *Publisher) askAll(job *rpc.Job, peers []wire.Contact, question wire.Req
 	}
 }
 
-// agreedList returns what two fifths of the lists say. A member who is left out could make a record seem saved, and
-// that takes over three fifths. One who is invented only costs time.
-func agreedList(lists []*wire.Located) *wire.Located {
+// agreedList returns what the lists say, which are from some of the listers who were asked. A member who is left out
+// could make a record seem saved. That takes over three fifths of the lists, and most of those who were asked, since the
+// silent may be the honest ones. A member who is invented only costs time.
+func agreedList(lists []*wire.Located, asked int) *wire.Located {
 	named, crowded := map[wire.Prefix]int{}, [1 << wire.DistrictBlockBits]int{}
 	for _, list := range lists {
 		for _, member := range list.Members {
@@ -216,10 +217,11 @@ func agreedList(lists []*wire.Located) *wire.Located {
 			crowded[i] += int(list.Crowded >> i & 1)
 		}
 	}
-	maps.DeleteFunc(named, func(_ wire.Prefix, votes int) bool { return 5*votes < 2*len(lists) })
+	denied := func(votes int) bool { return 5*votes < 2*len(lists) && 2*(len(lists)-votes) > asked }
+	maps.DeleteFunc(named, func(_ wire.Prefix, votes int) bool { return denied(votes) })
 	agreed := &wire.Located{Members: slices.Sorted(maps.Keys(named))}
 	for i, votes := range crowded {
-		if 5*votes >= 2*len(lists) {
+		if !denied(votes) {
 			agreed.Crowded |= 1 << i
 		}
 	}

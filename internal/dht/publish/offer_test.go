@@ -2,11 +2,16 @@ package publish
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 const networkSize = 1 << 16
@@ -81,4 +86,34 @@ func TestNamingMembersAtManyAddressesDoesNotMakeAHomeLookDense(t *testing.T) {
 	if passed, _ := passedOver(members, 0, networkSize, false, false); passed != 13 {
 		t.Errorf("%.1f of 13 were passed over", passed)
 	}
+}
+
+func TestEightSignersDoNotSaveARecordWhileTheRestOfTheHomeCatchesUp(t *testing.T) {
+	s := newScene()
+	serve(s.holders[record.Quorum:], rpctest.Always(&wire.Refusal{Reason: wire.CatchingUp}))
+	if o := s.publish(offering()); o.Err == nil {
+		t.Error("it was saved")
+	}
+	s.behave(s.holders[record.Quorum : record.Quorum+2])
+	if o := s.publish(offering()); o.Err != nil {
+		t.Errorf("with ten signers: %v", o.Err)
+	}
+}
+
+func TestSevenListersCannotStrikeOutAMemberWhileNineAreSilent(t *testing.T) {
+	honest := &wire.Located{Members: []wire.Prefix{1}}
+	lists := slices.Concat(slices.Repeat([]*wire.Located{honest}, 4), slices.Repeat([]*wire.Located{{}}, 7))
+	if len(agreedList(lists, 20).Members) == 0 {
+		t.Error("it was struck out")
+	}
+}
+
+func TestEightWhoMayAllBeLiarsDoNotSaveARecordWhileTheRestAreAway(t *testing.T) {
+	s := newSceneOf(40)
+	var away []*rpctest.Node
+	for group := range slices.Chunk(s.holders, 5) {
+		away = append(away, group[1:]...)
+	}
+	s.lose(away)
+	knownbug.Shows(t, "S4", s.publish(offering()).Err == nil, "a fifth of the listed members saved a record")
 }
