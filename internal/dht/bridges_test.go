@@ -84,3 +84,35 @@ func TestWhatIsSavedInOneIPVersionIsNotDeniedInTheOtherWhileTheOnlyBridgeIsBusy(
 		}
 	}
 }
+
+func TestAClientOfAVersionThatNoMemberHasAloneGetsTheNewestRecords(t *testing.T) {
+	t.Parallel()
+	const keys = 16
+	w := newPublicWorld(t, 12, func(i int, n *node) {
+		if i < 2 {
+			n.also = publicV6(i)
+		}
+	})
+	owner := w.nodes[5]
+	for key := range keys {
+		owner.save(provide(key))
+	}
+	for i := len(w.nodes); i < 83; i++ {
+		n := w.add()
+		n.contact.Addr = publicV4(i)
+		n.start()
+		w.run(time.Second)
+	}
+	reader := w.add()
+	reader.contact.Addr, reader.sentTo = publicV6(200), map[netip.AddrPort]bool{}
+	reader.lets = func(from netip.AddrPort) bool { return reader.sentTo[from] }
+	reader.startWith(wire.Contact{ID: w.nodes[0].contact.ID, Addr: w.nodes[0].also})
+	w.run(3 * time.Minute)
+	for key := range 2 * keys {
+		owner.save(provide(key))
+	}
+	w.run(time.Minute)
+	for key := range 2 * keys {
+		reader.expect(content(key), owner.publisher.Latest(content(key)))
+	}
+}

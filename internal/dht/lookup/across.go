@@ -42,6 +42,9 @@ func (l *Lookup) askBridge(bridge wire.Contact, fetch *wire.Fetch, wait time.Dur
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			l.crossing.crossed = true
 			l.plan.Fetched(answer)
+			if !l.discredited(bridge.Position) {
+				l.noteShown(fetch.From, answer)
+			}
 			return
 		}
 		// Sybils can pose as members of the other version and as their bridge, but not as Plenty of the whole zone.

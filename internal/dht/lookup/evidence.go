@@ -92,9 +92,9 @@ func (l *Lookup) anyEvidence() bool {
 }
 
 // noteShown takes the answer of a member that is no replica. One that is catching up may be on a disk of any age, so it can only correct others.
-func (l *Lookup) noteShown(p *Peer, answer *wire.Answer) {
+func (l *Lookup) noteShown(position keyspace.Point, answer *wire.Answer) {
 	if len(answer.Records) > 0 && !answer.Filling {
-		l.shown = append(l.shown, p.Contact.Position)
+		l.shown = append(l.shown, position)
 	}
 }
 
@@ -110,7 +110,7 @@ func (l *Lookup) discredited(position keyspace.Point) bool {
 // homeMayBeOverloaded reports whether the home's holders may be there, and unheard only for the load on them or on us.
 // A full uplink drops the polls that would show it. All that shows is that no reply is prompt.
 func (l *Lookup) homeMayBeOverloaded() bool {
-	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy()
+	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy() || l.otherSideUnheard()
 }
 
 // homeIsBusy gives a member who says that it is busy all of the lookup's time, in which an honest one is likely to

@@ -18,6 +18,8 @@ func (t *Table) Across(point keyspace.Point, n int) (beyond []keyspace.Point, br
 	}
 	// This is a little less than the farthest that a bridge holds records, since its estimate of the network's size may differ.
 	near, walked := keyspace.Ball{Centre: point, Radius: m.Radius(Rings * membership.HomeSize)}, 0
+	// It holds so far only for members of our version. Without any, it holds no more than other members do.
+	home, divided, nearBridge := keyspace.Ball{Centre: point, Radius: m.Radius(membership.HomeSize)}, false, false
 	for e := range m.Live(&m.Zone.Roster, point) {
 		walked++
 		if !near.Has(e.Position) && len(beyond) < record.Quorum {
@@ -26,11 +28,16 @@ func (t *Table) Across(point keyspace.Point, n int) (beyond []keyspace.Point, br
 		switch c, usable := m.Contact(e); {
 		case !usable:
 			beyond = append(beyond, e.Position)
-		case !e.IsBridge() || t.Silent(e.Position) || t.Liar(e.Position):
-		case near.Has(e.Position):
+		case !e.IsBridge():
+			divided = divided || near.Has(e.Position)
+		case t.Silent(e.Position) || t.Liar(e.Position):
+		case home.Has(e.Position):
 			return nil, nil
 		default:
-			bridges = append(bridges, c)
+			bridges, nearBridge = append(bridges, c), nearBridge || near.Has(e.Position)
+		}
+		if divided && nearBridge {
+			return nil, nil
 		}
 		if len(bridges) == n {
 			break
