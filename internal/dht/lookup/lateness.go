@@ -12,8 +12,8 @@ import (
 // those members have had as long as the controls took, and if the network has not stalled in between.
 // This file leaves out the controls who show no such thing.
 
-// lateAnswer is a round trip that one honest peer in 1,000 exceeds on an ordinary day.
-const lateAnswer = time.Second
+// LateAnswer is a round trip that one honest peer in 1,000 exceeds on an ordinary day.
+const LateAnswer = time.Second
 
 // noteWaitedOut is called when every request so far has left the peer's own queue, and has had its time.
 func (l *Lookup) noteWaitedOut() {
@@ -90,7 +90,7 @@ func (l *Lookup) plentyAnswerLate() bool {
 
 func countLate(controls []*Peer) (late int) {
 	for _, p := range controls {
-		if p.Took > lateAnswer || p.busy {
+		if p.Took > LateAnswer || p.busy {
 			late++
 		}
 	}

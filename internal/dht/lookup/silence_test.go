@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -117,4 +118,17 @@ func TestASourceAtAPrivateAddressIsNotAsked(t *testing.T) {
 	if r := s.look(); !r.settled || r.heard(s.members[:1]) == 0 {
 		t.Error("the member who names it was not heard")
 	}
+}
+
+func TestOneBusyMemberOfASilentHomeHoldsOffAFarCopy(t *testing.T) {
+	s := deadHome()
+	s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+	knownbug.Shows(t, "Q3", s.look().settled, "the lookup settled without a member who had said that it is busy")
+}
+
+func TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent(t *testing.T) {
+	s := newScene()
+	serve(s.members[10:], rpctest.Silent)
+	r := s.look()
+	knownbug.Shows(t, "Q2", r.settled && r.Whole(), "10 members of 24 said that the key has no more")
 }

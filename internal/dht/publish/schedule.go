@@ -207,7 +207,9 @@ func (p *Publisher) begin(e *entry) {
 	if p.isLibrary() && !p.Lists(e.point) {
 		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
 	}
-	p.takeTurn(p.newAttempt(p.backlogJob(), e), p.turnBegun(e))
+	job := p.backlogJob()
+	job.Lapsing = e.task != ledger.Nothing && time.UnixMilli(e.Lapses).Sub(p.env.Now()).Abs() < Deadline
+	p.takeTurn(p.newAttempt(job, e), p.turnBegun(e))
 }
 
 func (p *Publisher) backlogJob() *rpc.Job {

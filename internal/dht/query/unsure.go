@@ -12,6 +12,9 @@ import (
 // againGap is the time between two readings of a home that is unsure.
 const againGap = 1500 * time.Millisecond
 
+// renewalTime is the longest that a publish takes.
+const renewalTime = time.Minute
+
 // ErrUnsure is the time-out of a query whose home has nothing, and cannot say that there is nothing.
 var ErrUnsure = fmt.Errorf("%w: too few of the peers that should hold this key have answered for it, so it may have records that they could not show", ErrTimedOut)
 
@@ -25,6 +28,9 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	if g.query.Key.HasOneOwner() && slices.ContainsFunc(versions, final) {
 		return false
 	}
+	if g.renewalMayBeLate() {
+		return true
+	}
 	if g.tally.cached {
 		return g.detour.group != nil && !g.detour.group.Vouched()
 	}
@@ -34,6 +40,22 @@ func (g *Reading) unsure(versions []record.Record) bool {
 		return bySalted && slices.ContainsFunc(g.search.sufficient, func(l *lookup.Lookup) bool { return !l.Vouched() })
 	}
 	return g.home != nil && !g.home.Crowded() && !g.home.Whole()
+}
+
+// renewalMayBeLate reports whether a version has just run out while most of its home answers late. Its owner's
+// requests are then late too.
+func (g *Reading) renewalMayBeLate() bool {
+	late := 0
+	for _, w := range g.tally.witnesses {
+		if w.Took > lookup.LateAnswer {
+			late++
+		}
+	}
+	if 2*late <= len(g.tally.witnesses) {
+		return false
+	}
+	now := g.env.Now()
+	return slices.ContainsFunc(g.tally.dead(now), func(r record.Record) bool { return r.Live(now.Add(-renewalTime)) })
 }
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is

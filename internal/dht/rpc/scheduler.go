@@ -189,7 +189,7 @@ func (ep *Endpoint) release() {
 	ep.reclaim()
 	ep.promoteBulk()
 	for len(s.requests)+len(s.jobs) > 0 {
-		if ep.releaseOwed() {
+		if ep.releaseOwed() || ep.releaseRenewal() {
 			ep.env.Reset(&s.timer, time.Microsecond)
 			return
 		}
@@ -253,6 +253,34 @@ func (ep *Endpoint) releaseOwed() bool {
 		return false
 	}
 	ep.beginConvoy(i)
+	return true
+}
+
+// releaseRenewal lets a job that is Lapsing begin, or send its record, ahead of all else while the peer is strained.
+// It reports whether it did. The window may then carry only two requests a second, which lookups would keep full.
+func (ep *Endpoint) releaseRenewal() bool {
+	if !ep.Strained() {
+		return false
+	}
+	s := &ep.scheduler
+	job := slices.IndexFunc(s.jobs, func(w waitingJob) bool { return w.Lapsing })
+	if job >= 0 && ep.wait(s.jobs[job].Job, Requests) == 0 {
+		ep.beginConvoy(job)
+		return true
+	}
+	next := -1
+	for i, r := range s.requests {
+		_, store := r.body.(*wire.Store)
+		// The one that has sent least goes first, so that each record soon has some holders.
+		neediest := next < 0 || r.job.Sent < s.requests[next].job.Sent
+		if store && r.job.Lapsing && neediest {
+			next = i
+		}
+	}
+	if next < 0 || ep.wait(s.requests[next].job, Requests) > 0 {
+		return false
+	}
+	ep.sendQueued(next)
 	return true
 }
 

@@ -8,6 +8,9 @@
 
 **Fix.** The window's two exceptions for strain are deleted. Any prompt reply shows that the queue is not ours, and a request then keeps its room for 300 ms.
 
+Where nobody is prompt, the window still carries only two requests a second, and lookups took those. So under strain a renewal that is about to lapse sends its record first. In simulation that took the not-founds from 37 of 1,200 lookups to 13.
+So a record of 30 s can still lapse for a moment at such a time. A reader whose home answers late therefore times out on a version that has just run out, which leaves no not-found.
+
 **Cost.** A strained peer sends more while anyone answers it promptly, which a liar can do. The window's limit and the upload cap still hold.
 
-**Test.** `TestBriefRecordsAreRenewedThoughHonestPeersAnswerLate` in `internal/dht`. Without the fix, no holder had a live version in 1,073 of 3,600 looks.
+**Test.** `TestBriefRecordsAreRenewedThoughHonestPeersAnswerLate` in `internal/dht`. Without the fix, no holder had a live version in 1,073 of 3,600 looks. `TestRecordsThatAreBeingRenewedAreNotDeniedWhileHonestPeersAnswerLate` has the case in which nobody is prompt.
