@@ -200,3 +200,17 @@ func TestAMemberThatTakesUpARaiseOnAnEmptyDiskIsListedWithItsStamp(t *testing.T)
 		}
 	}
 }
+
+func TestTheFewWhoTakeUpARaiseAtShortNoticeStillFindRecords(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 29)
+	saved, from := w.nodes[0].save(provide(0)), w.now.Add(40*time.Second)
+	for _, n := range w.nodes[:9] {
+		n.restartRaised(from)
+		w.run(2 * time.Second)
+	}
+	w.run(2 * time.Minute)
+	for _, n := range w.nodes[:9] {
+		n.expect(content(0), saved)
+	}
+}

@@ -57,6 +57,8 @@ type Endpoint struct {
 	tickets  recent.Map[wire.Contact, heldTicket]
 	unread   unread
 	late     recent.Map[keyspace.Point, struct{}]
+	// unraised has the key prefixes of the peers whose last reply lacked the work of a raise.
+	unraised recent.Map[uint64, struct{}]
 	mute     recent.Map[uint64, muteHost]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
@@ -91,7 +93,8 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		env: e, codec: wire.NewCodec(e.Network, e.Keys), out: out,
 		gate: NewGate(e.Rules.SubnetLimit > 0), proven: NewGate(e.Rules.SubnetLimit > 0), uplink: NewUplink(uploadCap), passes: newPasses(),
 		Families: Families{Usable: [2]bool{true, true}}, Resample: func() {}, pending: map[uint64]*request{},
-		Liar: func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
+		unraised: recent.New[uint64, struct{}](History),
+		Liar:     func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
 	ep.mute = recent.New[uint64, muteHost](muteHosts)
 	ep.Remeasure, ep.tableJob = func() {}, &Job{Purpose: wire.ForTable}

@@ -75,6 +75,9 @@ func (u *unanswering) tick() {
 // noteHeard takes the sender of an authentic datagram. If many of the silent turn out to be there, they may as well
 // have just come back, which only new polls can show.
 func (ep *Endpoint) noteHeard(sender identity.Key) {
+	if _, unraised := ep.unraised.Get(sender.Prefix()); unraised {
+		return // Its replies are not lost. It is no member any more, though it may still be listed.
+	}
 	if ep.Gauge.heard(sender) && ep.Gauge.heardShare() >= Plenty/2 {
 		ep.env.After(0, ep.Resample)
 	}
