@@ -25,7 +25,7 @@ const (
 
 // A Checker finds out whether other peers are online.
 type Checker struct {
-	// Doubts reports whether the peer is a newcomer whose lists may have mostly liars.
+	// Doubts reports whether the peer has lists that are too new to rely on.
 	Doubts func() bool
 
 	env      *env.Env
@@ -246,23 +246,29 @@ func (k *check) judge() State {
 		switch {
 		case 2*vouchers > len(list):
 			vouched += l.backers
-		case 3*denials >= len(list) && denials > vouchers+k.count(list, dated):
+		case denials >= k.enoughDenials(len(list)) && denials > vouchers+k.count(list, dated):
 			denied += l.backers
 		}
 	}
 	switch {
 	case 2*vouched > k.sources && !disputed:
 		return Online
-	case 2*denied >= k.sources && denied > 2*crowds && k.hearsNetwork():
+	case 2*denied >= k.sources && denied > 2*crowds && !k.mayBeMisled():
 		return Gone
 	}
 	return Unknown
 }
 
-// hearsNetwork reports whether the witnesses who answer this peer are a fair sample of those whom an owner can reach.
-// They are not on the small side of a partition, nor in lists that the quickest members have filled.
-func (c *Checker) hearsNetwork() bool {
-	return !c.ep.Strained() && c.ep.Gauge.ResponseRate() >= rpc.Plenty && !c.Doubts()
+// mayBeMisled reports whether the quickest members may be all that this peer hears, or all that it lists.
+func (c *Checker) mayBeMisled() bool { return c.ep.Strained() || c.Doubts() }
+
+// enoughDenials returns how many of some witnesses must deny a peer. Where few members answer at all, as on the small
+// side of a partition, a third of them could well be Sybils.
+func (c *Checker) enoughDenials(witnesses int) int {
+	if c.ep.Gauge.ResponseRate() < rpc.Plenty {
+		return (witnesses + 1) / 2
+	}
+	return (witnesses + 2) / 3
 }
 
 func (k *check) count(list []wire.Contact, t testimony) int {

@@ -322,7 +322,11 @@ func TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline(t *testing.T) {
 	s.expect(t, Unknown)
 
 	s = newScene(300, 0, false)
-	deny(s.members[:2*Witnesses])
+	around := s.members[:2*Witnesses]
+	deny(around)
+	for _, silent := range around[Witnesses/2-1:] {
+		silent.Serve = rpctest.Silent
+	}
 	for i := range rpc.History {
 		s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%4 == 0)
 	}

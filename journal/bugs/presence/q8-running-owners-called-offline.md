@@ -6,9 +6,9 @@
 
 **Cause.** A check went by the reader's lists and by those who answered, however few those were. The search for someone online did not know who was blocked.
 
-**Fix.** "Offline" takes a reader that has no doubt about its lists, and has two fifths of its polls answered (`presence/check.go`). The search is told who is blocked, and reads on past them.
+**Fix.** "Offline" takes a reader whose lists are of age. If under two fifths of its polls are answered, it takes half of the witnesses and not a third (`presence/check.go`). The search is told who is blocked, and reads on past them.
 
-**Cost.** Owners who have left are shown as unknown to a newcomer that doubts its lists, and while most listed members are silent.
+**Cost.** Owners who have left are shown as unknown to a newcomer until its lists are of age. Going only by its doubt about the network's size was tried first, and did not help, since an answer from the link's maker ends that.
 
 **What is left.** A reader that has restarted can be taken back to an owner's old address by a replayed heartbeat, for 40 s after the move.
 
