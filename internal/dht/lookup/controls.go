@@ -19,9 +19,10 @@ func (l *Lookup) askSpareListers() {
 }
 
 func (l *Lookup) drawControls() {
-	route := l.Directory.Spare(l.plan.Point)
+	route, had := l.Directory.Spare(l.plan.Point), len(l.trail.controls)
 	route.Listers = slices.DeleteFunc(route.Listers, l.reuseAsControl)
 	l.follow(route)
+	l.trail.drawnOut = len(l.trail.controls) == had
 }
 
 // reuseAsControl reports whether c has been asked already, and if so has that count among the controls.

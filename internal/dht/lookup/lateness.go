@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,7 +91,8 @@ func (l *Lookup) plentyAnswerLate() bool {
 
 func countLate(controls []*Peer) (late int) {
 	for _, p := range controls {
-		if p.Took > LateAnswer || p.busy {
+		// The Took of a member includes its lost tries, and our own queue.
+		if cmp.Or(p.RoundTrip, p.Took) > LateAnswer || p.busy {
 			late++
 		}
 	}

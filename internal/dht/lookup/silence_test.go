@@ -132,3 +132,15 @@ func TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent(t *testing.T) {
 	r := s.look()
 	knownbug.Shows(t, "Q2", r.settled && r.Whole(), "10 members of 24 said that the key has no more")
 }
+
+func TestALookupSlowsDownOnceItHasNoMoreControlsToDraw(t *testing.T) {
+	s := newScene()
+	s.assumePolls(10)
+	s.spares = s.listers
+	serve(slices.Concat(s.members[5:], s.beyond), rpctest.Silent)
+	s.leave(8, rpctest.Silent)
+	s.look()
+	if asked := s.members[5].Asked; asked > 8 {
+		t.Errorf("a silent member was asked %d times", asked)
+	}
+}

@@ -24,6 +24,8 @@ type trail struct {
 	// unfair says that some controls were drawn while the peer had no list, and so from those who had answered it before.
 	// listless says that this was ever so.
 	unfair, listless bool
+	// drawnOut says that the last draw brought no new control.
+	drawnOut bool
 	// listed is when such a lookup found that the list had come.
 	listed time.Time
 }

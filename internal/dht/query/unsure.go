@@ -47,7 +47,7 @@ func (g *Reading) unsure(versions []record.Record) bool {
 func (g *Reading) renewalMayBeLate() bool {
 	late := 0
 	for _, w := range g.tally.witnesses {
-		if w.Took > lookup.LateAnswer {
+		if w.RoundTrip > lookup.LateAnswer {
 			late++
 		}
 	}
