@@ -67,7 +67,8 @@ func (l *Lookup) namesLackingTime(list *list) (n int) {
 func (l *Lookup) currentControls() (controls []*Peer, since time.Time) {
 	all := l.trail.controls
 	first := slices.IndexFunc(all, func(p *Peer) bool { return !p.Asked.Before(l.last.began) })
-	if first <= 0 || len(all)-first < routing.Paths/2 {
+	// With a list of age there were no first listers, though members who were asked then may have become controls.
+	if l.lists.ofAge || first <= 0 || len(all)-first < routing.Paths/2 {
 		return all, l.began
 	}
 	if answerRate(all[first:]) >= answerRate(all[:first])*lossyRate {
