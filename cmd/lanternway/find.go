@@ -73,13 +73,18 @@ func (it item) String() string { return it.key.String() }
 
 func findItem(ctx context.Context, c *api.Client, it item, q api.Query) (api.Answer, error) {
 	answer, err := c.FindContent(ctx, it.keys(), q)
-	if torrent, ok := it.asInfoHash(); ok && isNothing(answer, err) {
-		if other, err := c.Find(ctx, torrent, q); !isNothing(other, err) {
-			fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
-			return other, err
-		}
+	torrent, ok := it.asInfoHash()
+	// While most members are silent, records are found and their absence is not.
+	unsure := errors.Is(err, lanternway.ErrTimedOut)
+	if !ok || (!unsure && !isNothing(answer, err)) {
+		return answer, err
 	}
-	return answer, err
+	other, otherErr := c.Find(ctx, torrent, q)
+	if isNothing(other, otherErr) || (unsure && otherErr != nil) {
+		return answer, err
+	}
+	fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
+	return other, otherErr
 }
 
 // isNothing reports whether a lookup has settled that there are no records, or none after its cursor.

@@ -179,8 +179,16 @@ func (s *search) ask(ctx context.Context, part []item) (rest []item, err error) 
 			return
 		}
 		ended[l.Index] = true
-		if key, ok := it.asInfoHash(); ok && !it.listed && l.Status == http.StatusNotFound {
-			rest = append(rest, item{what: it.what, key: key, standsFor: it.key})
+		if it.timedOut != nil && l.Status == http.StatusNotFound {
+			l = *it.timedOut
+		}
+		empty := l.Status == http.StatusNotFound || l.Status == http.StatusGatewayTimeout
+		if key, ok := it.asInfoHash(); ok && !it.listed && empty {
+			other := item{what: it.what, key: key, standsFor: it.key}
+			if l.Status != http.StatusNotFound {
+				other.timedOut = &l
+			}
+			rest = append(rest, other)
 		} else if err := s.report(it, l); err != nil {
 			stop(err)
 		}

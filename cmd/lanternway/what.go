@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/filekey"
 	"github.com/lanternway/lanternway/internal/keylist"
 	"github.com/lanternway/lanternway/internal/usertext"
@@ -35,7 +36,9 @@ type item struct {
 	// listed marks a key from a list. standsFor is the key that the user gave, if this is another reading of it.
 	listed    bool
 	standsFor lanternway.Key
-	err       error
+	// timedOut is the lookup of that key, if it could not say whether there are records.
+	timedOut *api.Lookup
+	err      error
 }
 
 func itemOf(what string, c lanternway.Content) item {

@@ -205,8 +205,8 @@ func (p *Publisher) askAll(job *rpc.Job, peers []wire.Contact, question wire.Req
 }
 
 // agreedList returns what the lists say, which are from some of the listers who were asked. A member who is left out
-// could make a record seem saved. That takes over three fifths of the lists, and most of those who were asked, since the
-// silent may be the honest ones. A member who is invented only costs time.
+// could make a record seem saved. That takes over three fifths of the lists, and most of those who were asked, since
+// the silent may be the honest ones. A member who is invented only costs time.
 func agreedList(lists []*wire.Located, asked int) *wire.Located {
 	named, crowded := map[wire.Prefix]int{}, [1 << wire.DistrictBlockBits]int{}
 	for _, list := range lists {

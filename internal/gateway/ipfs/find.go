@@ -65,7 +65,7 @@ func (rt *Router) findPeer(w http.ResponseWriter, r *http.Request) error {
 }
 
 // locate looks for a node and for a program at once, since their IDs look alike.
-// What others say of an ID counts only if no node has signed for it itself.
+// What others say of an ID counts only if no node is found to have signed for it itself.
 func (rt *Router) locate(ctx context.Context, id PeerID) (lanternway.Answer, error) {
 	key, err := id.key()
 	if err != nil {
@@ -82,6 +82,10 @@ func (rt *Router) locate(ctx context.Context, id PeerID) (lanternway.Answer, err
 	}()
 	if node, ok := id.peerKey(); ok {
 		own, err := rt.node.FindPeer(ctx, node, lanternway.Query{Online: true})
+		// While most members are silent, records are found and their absence is not.
+		if errors.Is(err, lanternway.ErrTimedOut) && <-heard == nil {
+			return said, nil
+		}
 		if !errors.Is(err, lanternway.ErrNotFound) {
 			return own, err
 		}

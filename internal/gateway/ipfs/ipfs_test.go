@@ -51,6 +51,8 @@ type fakeNode struct {
 	offers           chan lanternway.Offer
 	// takes is how long a publish does, and maxLifetime the network's if it is not the default.
 	takes, maxLifetime time.Duration
+	// absent, if set, is what it says of a key without records.
+	absent error
 	// name is the IPNS record that it finds.
 	name string
 	// byHand are the addresses that the user has given under every key.
@@ -98,7 +100,7 @@ func (n *fakeNode) AcceptIPNS([32]byte, []byte) error { return nil }
 
 func (n *fakeNode) found(a lanternway.Answer) (lanternway.Answer, error) {
 	if n.failure == nil && a.Records == nil {
-		return a, lanternway.ErrNotFound
+		return a, cmp.Or(n.absent, lanternway.ErrNotFound)
 	}
 	return a, n.failure
 }
@@ -618,4 +620,17 @@ func TestALibrarysRoundIsTakenAtOnceAndALaterFileIsWaitedFor(t *testing.T) {
 			t.Errorf("the last calls waited: %s; %d of %d keys are leased", got, leased(rt, keys), len(keys))
 		}
 	})
+}
+
+func TestAProgramIsFoundThoughNobodyCanSayThatNoNodeHasItsID(t *testing.T) {
+	said := lanternway.Answer{Records: []lanternway.Record{record(2, "/ip4/198.51.100.1/tcp/4001/p2p/"+idOf(1))}}
+	node := &fakeNode{providers: said, absent: lanternway.ErrTimedOut}
+	rt, id := newRouter(t, node), peerIDOf(lanternway.PeerKey{1})
+	if got, err := rt.locate(t.Context(), id); err != nil || len(got.Records) != 1 {
+		t.Errorf("it found %d records (%v)", len(got.Records), err)
+	}
+	node.providers = lanternway.Answer{}
+	if _, err := rt.locate(t.Context(), id); !errors.Is(err, lanternway.ErrTimedOut) {
+		t.Errorf("without any record, the error is %v", err)
+	}
 }
