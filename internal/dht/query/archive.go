@@ -37,6 +37,12 @@ func (m *Marks) makeRoom() {
 	m.erase(folded)
 }
 
+// FloorOver returns the entry of a floor for all owners, over an archive of so many folds whose latest mark was issued
+// at the given time. It is for a disk that may have lost floors, since the marks under those would not be asked for.
+func FloorOver(folds, issued uint64) disk.Entry {
+	return (&Marks{folds: folds}).entry(mark{floorKey(anyone), level{record.SeqOf(issued+1, 0), anyone, issued}})
+}
+
 // Floored reports whether judging any of records takes a Recall.
 func (m *Marks) Floored(records []record.Record) bool {
 	return slices.ContainsFunc(records, m.set.Floored)

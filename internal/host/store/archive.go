@@ -12,10 +12,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -78,6 +81,19 @@ func (s *Store) Answer(entries []dht.Entry) (answers []disk.Answer) {
 		}
 	}
 	return answers
+}
+
+// coverArchive gives keep a floor over all that the archive has, if there is one.
+func (s *Store) coverArchive(keep func(dht.Entry)) error {
+	a, err := openArchive(s.system, s.archivePath())
+	if isLost(err) {
+		return nil
+	}
+	if err == nil {
+		keep(query.FloorOver(a.folds, record.Millis(time.Now().Add(network.Skew))))
+		a.close()
+	}
+	return err
 }
 
 // isLost reports whether an error shows that the archive or a page is gone or wrong. Any other shows nothing.

@@ -5,9 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/timer"
 )
 
 const foldSize = 5000
@@ -124,5 +129,34 @@ func TestAFoldThatCannotBeArchivedFailsAndLosesNothing(t *testing.T) {
 	check(t, s.Replace(func(func(dht.Entry) bool) {})) // So is a damaged log mended.
 	if exact := inquire(t, s, n); exact != n*foldSize {
 		t.Errorf("%d of %d marks came back", exact, n*foldSize)
+	}
+}
+
+func TestTheArchiveIsStillAskedAfterASalvageHasLostItsFloors(t *testing.T) {
+	dir, net := t.TempDir(), rpctest.New(1)
+	s := open(t, dir, nil)
+	check(t, s.Write(foldOf(1)))
+	check(t, s.Close())
+	check(t, os.Rename(s.path, s.path+damagedSuffix))
+	s, entries := reopened(t, dir)
+
+	var writes []dht.Entry
+	net.Clock = timer.NewClock(time.Now())
+	reader := net.Add(1).Env
+	journal := disk.NewJournal(reader, &writes)
+	marks := query.NewMarks(reader, journal)
+	for _, e := range entries {
+		check(t, marks.Restore(e))
+	}
+	unseen := []record.Record{net.Add(2).Sign(record.ProvidersOf([]byte("key")), 0)}
+	marks.Recall(unseen, func(error) {})
+	answers := s.Answer(writes)
+	if len(answers) != 1 {
+		t.Fatalf("the archive has answered %d questions", len(answers))
+	}
+	marks.Recalled(answers[0])
+	journal.Synced(len(writes))
+	if len(marks.Returnable(unseen)) != 1 {
+		t.Error("a record that was never seen is hidden")
 	}
 }

@@ -117,7 +117,7 @@ func (s *Store) begin() error {
 		return s.Replace(func(func(dht.Entry) bool) {})
 	}
 	if err == nil {
-		err = s.replace(func(keep func(dht.Entry)) error { return salvage(old, keep) })
+		err = s.replace(func(keep func(dht.Entry)) error { return errors.Join(salvage(old, keep), s.coverArchive(keep)) })
 	}
 	if err != nil {
 		return err
