@@ -9,40 +9,73 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // These tests are about what a restart may and may not change in how far a member has caught up.
 
+// emptiedWhileAllAreOff returns a world of ten members that has saved a key, and a reader. Then all members have gone
+// off, and some have come back with empty disks. restart restarts those.
+func emptiedWhileAllAreOff(t *testing.T, emptied int) (w *world, reader *node, saved record.Record, restart func()) {
+	w = newWorld(t, 10)
+	reader = w.addBehindNAT()
+	saved = w.nodes[9].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
+	for _, n := range w.nodes[:10] {
+		n.kill()
+	}
+	back := w.nodes[1:][:emptied]
+	for _, n := range back {
+		clear(n.saved)
+	}
+	restart = func() {
+		for _, n := range back {
+			n.kill()
+			n.startWith(w.nodes[0].contact, w.nodes[1].contact, w.nodes[2].contact)
+		}
+	}
+	restart()
+	return w, reader, saved, restart
+}
+
 func TestARestartDoesNotMakeAMemberWithAnEmptyDiskDenySavedKeys(t *testing.T) {
 	t.Parallel()
 	for emptied := 1; emptied <= 2; emptied++ {
-		w := newWorld(t, 10)
-		reader := w.addBehindNAT()
-		members := w.nodes[:10]
-		through := []wire.Contact{members[0].contact, members[1].contact, members[2].contact}
-		saved := members[9].save(provide(0))
-		for _, n := range members {
-			n.kill()
-		}
-		for _, n := range members[1:][:emptied] {
-			clear(n.saved)
-			n.startWith(through...)
-		}
+		w, reader, saved, restart := emptiedWhileAllAreOff(t, emptied)
 		for life := range 3 {
 			for began := w.now; w.now.Sub(began) < 90*time.Second; w.run(time.Second) {
 				if errors.Is(reader.find(content(0)).Err, ErrNotFound) {
 					t.Fatalf("%d emptied members deny a saved key %v after restart %d", emptied, w.now.Sub(began), life)
 				}
 			}
-			for _, n := range members[1:][:emptied] {
-				n.kill()
-				n.startWith(through...)
-			}
+			restart()
 		}
-		members[0].start()
+		w.nodes[0].start()
 		w.run(time.Minute)
 		reader.expect(content(0), saved)
+	}
+}
+
+func TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse(t *testing.T) {
+	t.Parallel()
+	for emptied := 1; emptied <= 3; emptied++ {
+		w, reader, saved, restart := emptiedWhileAllAreOff(t, emptied)
+		for hours := range 5 {
+			for range 30 {
+				w.run(2 * time.Minute)
+				if errors.Is(reader.find(content(0)).Err, ErrNotFound) {
+					t.Fatalf("%d emptied members deny a saved key in hour %d", emptied, hours)
+				}
+			}
+			restart()
+		}
+		w.nodes[0].start()
+		w.run(3 * time.Minute)
+		reader.expect(content(0), saved)
+		for _, n := range w.nodes[1+emptied : 10] {
+			n.start()
+		}
+		w.run(3 * time.Minute)
+		reader.expect(content(1))
 	}
 }
 

@@ -88,9 +88,9 @@ func (h *signer) play(t *testing.T, kind, until string) {
 	}
 
 	h.work(1)
-	for began := time.Now(); status(h.owner).Unsaved > 0 || h.diskErr() != nil; time.Sleep(time.Second) {
+	for began := time.Now(); status(h.owner).Unsaved > 0 || status(h.Driver).DiskErr != nil; time.Sleep(time.Second) {
 		if time.Since(began) > 3*time.Minute {
-			t.Fatalf("%d records stay unsaved, and the disk has %v", status(h.owner).Unsaved, h.diskErr())
+			t.Fatalf("%d records stay unsaved, and the disk has %v", status(h.owner).Unsaved, status(h.Driver).DiskErr)
 		}
 	}
 	h.kill()
@@ -119,11 +119,6 @@ func (h *signer) boot(net *lan) {
 	})
 }
 
-func (h *signer) diskErr() (err error) {
-	h.Inspect(func(p *dht.Peer, _ time.Time) { err = p.DiskErr() })
-	return err
-}
-
 func (h *signer) kill() {
 	h.system.fail("all", 0)
 	h.Close()
@@ -142,7 +137,7 @@ func (h *signer) work(seconds int) {
 			h.t.Fatal(err)
 		}
 		time.Sleep(time.Second)
-		if err := h.expectSaved(); err != nil && h.diskErr() == nil {
+		if err := h.expectSaved(); err != nil && status(h.Driver).DiskErr == nil {
 			h.t.Errorf("it refuses with %v, and its status has nothing", err)
 		}
 	}

@@ -83,6 +83,21 @@ func TestAMemberWhoseStoreIsWellFilledHasEveryUpdateWhenItServes(t *testing.T) {
 	}
 }
 
+func TestAHolderThatHasNoRoomForCopiesAtFirstIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	s := newCappedScene(6)
+	holders := s.settle(s.nodes[5:])
+	records, serve, began := s.libraries(500, 6, holders), s.nodes[5].Serve, s.Now()
+	s.nodes[5].Serve = func(q *rpc.Inquiry) {
+		if _, pull := q.Body.(*wire.Pull); pull && s.Since(began) < 10*time.Second {
+			q.Reply(&wire.Pulled{More: true})
+		} else {
+			serve(q)
+		}
+	}
+	s.expectWholeOnServing(t, s.startAll(s.nodes[:5]), len(records))
+}
+
 // feedWithoutEnd has a member say that it has caught up, and answer each Pull just in time with "more".
 // Every fourth reply has a new record with an old date, which keeps the session in credit.
 func (s *scene) feedWithoutEnd(liar *rpctest.Node) {

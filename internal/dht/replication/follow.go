@@ -109,7 +109,7 @@ func (ss *sources) gave(holder wire.Contact, r record.Record) {
 	s := ss.hear(holder.Position, 0)
 	s.given++
 	if ss.r.missed(r.Issued()) {
-		s.lastNews = ss.r.env.Now()
+		s.lastNews, ss.lastNews = ss.r.env.Now(), ss.r.env.Now()
 		ss.r.catchUp.gathers = ss.r.catchUp.gathers || s.filler
 	}
 	if r.Owner() != holder.Key {

@@ -8,6 +8,7 @@ import (
 
 // This file is for a founder that has started with its identity alone. It may have had a community before.
 // If it has also moved, newcomers may find it before any member does, and they know no more than it does. So their company proves nothing.
+// A member is in the same place if all who had its records have lapsed before it could copy from any.
 
 // Founded says that the network file names the peer, or that it has nobody to join through. It must follow Restore.
 func (r *Repairer) Founded() {
@@ -16,13 +17,37 @@ func (r *Repairer) Founded() {
 	}
 }
 
-// lost reports whether the peer may be the founder of an island. Time does not end that. But once the island is large
-// enough to save records, it is a network like any other.
-func (r *Repairer) lost() bool { return !r.lostSince.IsZero() && r.members.Size() < record.Quorum }
+// lost reports whether the peer may be on an island, without its community's records. Time does not end that. But once
+// the island is large enough to save records, it is a network like any other.
+func (r *Repairer) lost() bool {
+	known := !r.lostSince.IsZero()
+	if !known && !r.sourceless() {
+		return false
+	}
+	live := 0
+	for range r.members.Live(&r.members.Zone.Roster, r.env.Self.Position) {
+		live++
+		if live == record.Quorum {
+			return false
+		}
+	}
+	// A member that has lapsed stays in the zone's list until the next sweep.
+	return known || r.members.Zone.Len()+r.members.Lapsed.Len() > live
+}
 
-// noteFound keeps a founder whose network has grown from being lost again if that shrinks.
-func (r *Repairer) noteFound() {
-	if !r.lostSince.IsZero() && !r.lost() {
+// sourceless reports whether the peer serves, and has had its records neither from its disk nor from a rooted peer.
+func (r *Repairer) sourceless() bool {
+	c := &r.catchUp
+	return c.done && !c.rooted && len(c.roots) == 0
+}
+
+// noteLost keeps the disk up to date. So the peer stays lost when the lapsed are forgotten, and does not become so
+// again when a network that has grown shrinks.
+func (r *Repairer) noteLost() {
+	switch lost := r.lost(); {
+	case lost && r.lostSince.IsZero():
+		r.setLost(r.catchUp.started)
+	case !lost && !r.lostSince.IsZero():
 		r.setLost(time.Time{})
 	}
 }

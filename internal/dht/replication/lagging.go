@@ -108,8 +108,10 @@ func (ss *sources) fills(s *source) bool {
 	if ss.r.env.Since(s.lastNews) < fillGap {
 		return true
 	}
-	// Any liar can list versions, so a word counts only in the peer's first seconds, and not among settled neighbours.
-	return ss.footing != amongSettled && ss.r.env.Since(ss.r.catchUp.fell) < briefly
+	// Any liar can list versions, so a word counts only in the peer's first seconds or while others pass on what the
+	// peer has missed, and not among settled neighbours.
+	quiet := min(ss.r.env.Since(ss.r.catchUp.fell), ss.r.env.Since(ss.lastNews))
+	return ss.footing != amongSettled && quiet < briefly
 }
 
 func (ss *sources) anyFills() bool { return slices.ContainsFunc(ss.all, ss.fills) }

@@ -80,6 +80,47 @@ func TestReadersGetTheUpdatesFromAHomeThatSignsNothingYet(t *testing.T) {
 	}
 }
 
+// newLaggard returns a member that has just begun to lag for the sake of a holder, which has given it nothing yet.
+// passOn has each of its other neighbours give it a record that it had missed.
+func newLaggard() (s *scene, laggard holder, origin *source, passOn func()) {
+	s = newScene(10)
+	laggard = s.start(s.nodes[0])
+	laggard.Assume()
+	laggard.catchUp.lagging, laggard.catchUp.fell, laggard.sources.footing = true, s.Now(), amongNewcomers
+	hasMore := func(n *rpctest.Node, count int) {
+		n.Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
+		laggard.sources.unfinished(n.Position, Outcome{Compared: true, Radius: keyspace.Everywhere, Count: count})
+	}
+	hasMore(s.nodes[1], 6000)
+	origin = laggard.sources.find(s.nodes[1].Position)
+	origin.filler = true
+	return s, laggard, origin, func() {
+		for _, n := range s.nodes[2:] {
+			hasMore(n, 500)
+			laggard.sources.gave(n.Contact, s.record)
+		}
+	}
+}
+
+func TestAMemberThatLagsNamesTheHolderBeforeThoseWhoPassItsRecordsOn(t *testing.T) {
+	s, laggard, origin, passOn := newLaggard()
+	passOn()
+	if named := laggard.sources.name(s.point); named[0].Position != origin.position {
+		t.Errorf("it names %v", named)
+	}
+}
+
+func TestAMemberThatTheHolderPassesOverLagsWhileOthersPassItsRecordsOn(t *testing.T) {
+	s, laggard, origin, passOn := newLaggard()
+	for range 60 {
+		passOn()
+		s.Advance(time.Second)
+	}
+	if !laggard.lags() || !laggard.sources.fills(origin) {
+		t.Error("it no longer waits for the holder")
+	}
+}
+
 // ignoreReaders has the holder go on giving records, and answer no Get.
 func (w *wave) ignoreReaders() {
 	serve := w.old.Serve

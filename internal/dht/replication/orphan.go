@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // A peer that has taken over keys from nobody must not pass for one that knows that they have nothing. It serves,
@@ -56,6 +57,10 @@ func (r *Repairer) orphaned(point keyspace.Point) bool {
 // rooted reports whether the peer can be a source for others: it has had all its records from somewhere, or has them from its disk.
 func (r *Repairer) rooted() bool {
 	c := &r.catchUp
+	r.noteLost()
+	if r.Bare && r.sourceless() && c.size < record.Quorum {
+		return false // It may have caught up before it had heard of those who have its records.
+	}
 	onDisk := r.keptRecords() && r.startedAs == whole
 	c.rooted = c.rooted || onDisk || (c.done && !r.anyOrphaned())
 	return c.rooted

@@ -25,6 +25,10 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 		if o.Answered && !o.cutShort() && !o.PutOff {
 			r.sources.finished(with.Position)
 		}
+		isRoot := o.Compared && !o.Rootless && o.Whole()
+		if isRoot && r.Bare && r.sourceless() {
+			r.catchUp.roots = append(r.catchUp.roots, with.Position)
+		}
 		if patient && o.PutOff {
 			r.sources.unfinished(with.Position, o)
 		}
@@ -128,6 +132,9 @@ func (r *Repairer) noteRefusal(with wire.Contact, o Outcome) {
 func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled, from wire.Contact) {
 	if pulled.More {
 		r.sources.unfinished(from.Position, s.outcome)
+	}
+	if pulled.More && len(pulled.Copies) == 0 {
+		r.noteRefusal(from, s.outcome)
 	}
 	var last wire.Place
 	news, room := 0, true

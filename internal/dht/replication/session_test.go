@@ -214,3 +214,13 @@ func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionThatWaitsForAnothersPullKeepsItsCredit(t *testing.T) {
+	ours, holder, others := holding(0), honest(holding(6000)), Pulls{{Scope: wire.Scope{Span: wire.Everything}}}
+	s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), &others)
+	finish(s, ours, holder)
+	others, s.resume = nil, time.Time{}
+	if o, _ := finish(s, ours, holder); o.News == 0 {
+		t.Errorf("it has pulled nothing, and ends with %+v", o)
+	}
+}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -60,6 +61,8 @@ type sources struct {
 	// caughtUp is when the peer last did.
 	caughtUp time.Time
 	footing  footing
+	// lastNews is the latest of any source's.
+	lastNews time.Time
 	// rationed is run up while a source is giving, and so is its own in used. Those outlast the source, since a liar
 	// could have itself dropped.
 	rationed timer.Bucket
@@ -223,7 +226,17 @@ func (ss *sources) byMerit(a, b *source) int {
 		}
 		return 0 // What it shares, other neighbours have too or soon will.
 	}
-	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(ss.lately(a), ss.lately(b)))
+	// Members who lag pass records on to each other, and soon give more than the holder who has them all.
+	rest := func(s *source) int {
+		switch {
+		case !ss.r.lags() || !ss.fills(s):
+			return 0
+		case s.offered || s.count == 0: // It is handing over, or has been too busy to say how many it has.
+			return math.MaxInt
+		}
+		return s.count
+	}
+	return cmp.Or(cmp.Compare(rest(a), rest(b)), cmp.Compare(rank(a), rank(b)), cmp.Compare(ss.lately(a), ss.lately(b)))
 }
 
 // lately returns how many records a source has given, or 0 if it has stopped.

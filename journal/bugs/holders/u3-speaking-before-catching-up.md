@@ -23,3 +23,5 @@
 **Cost.** A first node that starts with an identity and no store cannot tell a new community from a lost one. Keys without records time out there until it has 8 members, which is also when it can first save anything. A member with a well-filled store takes as long to serve as any other.
 
 **Tests.** `TestARestartDoesNotMakeAMemberWithAnEmptyDiskDenySavedKeys` and `TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved` in `internal/dht`, and `TestAMemberWhoseStoreIsWellFilledHasEveryUpdateWhenItServes` in `replication`.
+
+**The same by a timer.** Waiting longer in the first test showed that no restart was needed. After half an hour the members who were off had lapsed, so no listed holder was silent, and the emptied member became sure. It now counts as lost, like the founder. `TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse` shows it.
