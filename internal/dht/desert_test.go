@@ -98,7 +98,9 @@ func TestTheSmallSideOfAPartitionDeniesNoRecord(t *testing.T) {
 	t.Parallel()
 	const keys = 40
 	w := newWorld(t, 75)
-	side, liars := w.nodes[57:], w.nodes[60:]
+	liars := w.nodes[60:]
+	honest := slices.DeleteFunc(w.farthest(content(0)), func(n *node) bool { return slices.Contains(liars, n) })
+	side := slices.Concat(honest[:12], liars)
 	for i := range keys {
 		w.nodes[i].save(provide(i))
 	}
