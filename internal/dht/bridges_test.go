@@ -116,3 +116,20 @@ func TestAClientOfAVersionThatNoMemberHasAloneGetsTheNewestRecords(t *testing.T)
 		reader.expect(content(key), owner.publisher.Latest(content(key)))
 	}
 }
+
+func TestAnOwnerWithOnlyIPv6SavesAtTheFewMembersWhoHaveThat(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 90, func(i int, n *node) {
+		if i < 10 {
+			n.also = publicV6(i)
+		}
+	})
+	owner := w.add()
+	owner.contact.Addr, owner.sentTo = publicV6(200), map[netip.AddrPort]bool{}
+	owner.lets = func(from netip.AddrPort) bool { return owner.sentTo[from] }
+	owner.startWith(wire.Contact{ID: w.nodes[0].contact.ID, Addr: w.nodes[0].also})
+	w.run(2 * time.Minute)
+	for key := range 24 {
+		owner.save(provide(key))
+	}
+}
