@@ -16,7 +16,8 @@ func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
 	house, others := w.nodes[22:], w.nodes[:22]
 	for _, n := range house {
 		n.stop()
-		n.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
+		// A peer that may have forgotten an offer would sign none for once while the line is down.
+		n.adjust = func(cfg *Config) { cfg.UploadCap, cfg.Newborn = 100_000, true }
 		n.start().awaitServing()
 	}
 	w.run(2 * time.Minute)

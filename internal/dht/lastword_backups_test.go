@@ -287,3 +287,27 @@ func TestAFailedCallForOnceBeyondAPartitionDoesNotLiftABackupsRenewedOffer(t *te
 	s.tap = nil
 	s.settles(3*time.Minute, 2)
 }
+
+func TestAListThatIsGivenAgainAfterALostDiskIsSoonSavedWithItsProgramsWords(t *testing.T) {
+	t.Parallel()
+	const keys = 900
+	w := newWorld(t, 10)
+	owner := w.nodes[1]
+	owner.handOver(archive(keys, offerAt(0, elsewhere, 1))...)
+	for i := range keys {
+		owner.lease(content(i), record.Tracker, leaseAt(2, time.Hour))
+	}
+	owner.workDownTo(0)
+	owner.restartOn(map[Entry]string{})
+	owner.SetUploadCap(100_000)
+	owner.handOver(append(archive(keys, offerAt(0, elsewhere, 3)), owner.pointerAt(1))...)
+	w.run(2 * time.Minute)
+	if s := owner.Status(w.now); s.Unsaved > 0 {
+		t.Fatalf("%d keys are not saved", s.Unsaved)
+	}
+	for i := range keys {
+		if got := w.nodes[2].ports(content(i)); !slices.Equal(got, []byte{3, 2}) {
+			t.Fatalf("readers get the ports %v", got)
+		}
+	}
+}

@@ -49,14 +49,14 @@ type state struct {
 type traits struct {
 	// held says that its version is yet to be forgotten by its holders. The others are as the entry's methods say.
 	held, guards, contested, queued bool
-	// unconfirmed is its confirmation, whether or not it guards anything.
+	// unconfirmed is also for an unasked row, whether or not it guards anything.
 	unconfirmed bool
 }
 
 func (e *entry) traits(now time.Time) traits {
 	return traits{
 		held: e.isHeld(now), guards: e.Guards(now), contested: e.isContested(now), queued: e.turn.Queued(),
-		unconfirmed: e.confirmation == unconfirmed,
+		unconfirmed: e.confirmation >= unconfirmed,
 	}
 }
 

@@ -59,12 +59,14 @@ type entry struct {
 type confirmation uint8
 
 const (
-	// confirmed is also for a row that did not come from a disk.
+	// confirmed is also for a new row, unless the peer has lately restarted.
 	confirmed confirmation = iota
 	// sampled has been compared with a few holders, who have no later version. Rarely, they all lie.
 	sampled
 	// unconfirmed may be from a backup, and holders may have a later version.
 	unconfirmed
+	// unasked is new since a restart, and holders may have a row under its key that the disk lacks.
+	unasked
 )
 
 // A repetition is why a version is delivered again.

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -21,16 +22,18 @@ var errUnconfirmed = errors.New("too few holders have said what this node publis
 func (a *attempt) mustInquire() bool {
 	e := a.entry
 	switch {
+	case a.lot != nil && e.confirmation >= unconfirmed && !a.inquired:
+		// The holders' replies to a lot show nothing. Most new rows are new to them too, and asking would be wasted.
+		return e.task != ledger.Nothing && (e.confirmation == unconfirmed || a.p.refused)
 	case a.call == 0:
-		askedHome := a.inquired && a.lot == nil
-		return e.task >= ledger.Renew && e.mayHaveForgotten() && !askedHome
+		mayGoOn := (a.inquired && a.lot == nil) || e.confirmation == unasked
+		return e.task >= ledger.Renew && e.mayHaveForgotten() && !mayGoOn
 	case !a.isOnce() || a.isOvertaken():
 		return false
 	}
 	// A failure has the row's word said again, or for a pointer cannot be undone. So the peer must know what stands, and
 	// if it is cut off must find that out, before it signs.
-	mayLackRow := !e.hasSpoken() && a.p.forgottenFor() > 0
-	return e.mayHaveForgotten() || (!a.inquired && (mayLackRow || a.replacesValue(&e.Row)))
+	return !a.inquired && (e.mayHaveForgotten() || a.replacesValue(&e.Row))
 }
 
 // forgottenFor returns for how much longer holders may keep a version from before the start, which the disk may lack.
@@ -49,7 +52,7 @@ func (e *entry) mayHaveForgotten() bool {
 	case e.key.Kind == record.Pointer:
 		return e.confirmation != confirmed // A reader must not go back even for a moment.
 	default:
-		return e.confirmation == unconfirmed
+		return e.confirmation >= unconfirmed
 	}
 }
 
@@ -64,6 +67,7 @@ func (a *attempt) inquire() {
 			}
 		})
 	case a.inquired || a.entry.key.Kind == record.Pointer:
+		a.inquired = true
 		a.fallShort()
 	default:
 		a.inquired = true
@@ -71,13 +75,9 @@ func (a *attempt) inquire() {
 	}
 }
 
-// laterVersion returns the question to which a holder shows any version above e's.
-func (p *Publisher) laterVersion(e *entry) *wire.Get {
-	mine := record.Version{Owner: record.TagOf(p.env.Self.Key), Seq: 1}
-	if !e.Version.IsZero() {
-		mine.Seq = e.Version.Seq()
-	}
-	return &wire.Get{Point: e.point, Have: []record.Version{mine}}
+// ownVersion returns the question to which a holder shows its version of the peer's record, even while it catches up.
+func (p *Publisher) ownVersion(point keyspace.Point) *wire.Get {
+	return &wire.Get{Point: point, Have: []record.Version{{Owner: record.TagOf(p.env.Self.Key), Seq: 1}}}
 }
 
 // An inquiry asks all who are within reach in one of the key's homes for a later version.
@@ -93,8 +93,8 @@ type inquiry struct {
 }
 
 func (a *attempt) ask(home record.Home) {
-	q, get := &inquiry{attempt: a, home: home, linked: a.p.Heard().After(a.began)}, a.p.laterVersion(a.entry)
-	get.Point = a.entry.key.Point(a.p.env.Network, home)
+	q := &inquiry{attempt: a, home: home, linked: a.p.Heard().After(a.began)}
+	get := a.p.ownVersion(a.entry.key.Point(a.p.env.Network, home))
 	q.lookup = a.p.Finder.Start(a.job, lookup.Plan{
 		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: q.heard, Done: q.ended,
 	})

@@ -185,7 +185,12 @@ func (a *attempt) fallShort() {
 		return
 	}
 	e := a.entry
-	e.fellShort, e.again = uint32(a.p.env.Now().Unix()), max(e.again, a.again)
+	e.again = max(e.again, a.again)
+	if e.confirmation == unasked && !a.inquired && !a.repeat {
+		a.p.refused = true // Its next lot asks the holders first.
+	} else {
+		e.fellShort = uint32(a.p.env.Now().Unix())
+	}
 	if e.current == a {
 		e.current = nil
 	}

@@ -126,6 +126,8 @@ type Publisher struct {
 	short bool
 	// unanswered says that most peers were silent at the last Review.
 	unanswered bool
+	// refused says that a lot with an unasked row has fallen short, as it does if holders have a forgotten word.
+	refused bool
 	// stopping says that the peer will sign nothing more.
 	stopping bool
 }
@@ -307,6 +309,9 @@ func (p *Publisher) entryFor(key record.Key) *entry {
 	e, ok := p.shelf.get(point, key)
 	if !ok {
 		e = &entry{key: key, point: point}
+		if p.forgottenFor() > 0 {
+			e.confirmation = unasked
+		}
 		p.shelve(e)
 	}
 	p.wake(e)

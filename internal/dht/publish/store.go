@@ -109,6 +109,7 @@ func (p *Publisher) Assume(owned Owned) {
 	e, setting := p.entryFor(owned.Key), p.setting()
 	writer, offers := owned.word()
 	e.Label, e.Words = owned.Label, []ledger.Word{{Writer: writer, Edit: owned.Record.Edit(), Offers: offers}}
+	e.confirmation = confirmed
 	e.Sign(owned.Record, setting)
 	if owned.Saved {
 		e.Reach(owned.Record, ledger.Saved, setting)

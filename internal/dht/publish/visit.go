@@ -150,8 +150,8 @@ func (v *visit) mend(q *poll, key record.Key, done func()) {
 	p, ep := v.p, v.p.Finder.Endpoint
 	var request wire.Request
 	switch e, ok := p.find(key); {
-	case ok && e.confirmation == unconfirmed:
-		request = p.laterVersion(e)
+	case ok && e.confirmation >= unconfirmed:
+		request = p.ownVersion(e.point)
 	case ok && e.Guards(p.env.Now()) && e.attempts == 0:
 		request = &wire.Store{Record: e.Version}
 	default:
@@ -185,7 +185,7 @@ func (v *visit) mended(q *poll, e *entry, asked []wire.Contact, replies map[wire
 	if e.isUnconfirmed(v.p.env.Now()) {
 		e.Stage = ledger.Signed
 	}
-	if e.confirmation == unconfirmed && answered == len(asked) && q.conclusive() {
+	if e.confirmation >= unconfirmed && answered == len(asked) && q.conclusive() {
 		e.confirmation = sampled
 	}
 	v.p.reconsider(e)

@@ -8,7 +8,7 @@
 
 **Fix.** A row from the disk is unconfirmed until holders have answered, and is not signed before. A key that goes alone asks its home. A lot waits for an audit of 32 rows, since a lookup for each key would take days in a large library. A holder takes no version from a lot that lacks a word of the one it has. Versions that follow a renewed offer are kept for the longest lifetime.
 
-Refusal by the holders alone was considered and dropped: liars and new holders would still hand out the higher number. Asking only where the number rises would have left programs' words to that refusal. At first a row waited even if the user had just spoken in it. `TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime` showed that a new list then goes nowhere while all holders catch up, so such a row is exempt. And at first one other holder's answer was always enough, which let a month-old backup sign on a housemate's word while the line was down. Asking for two fifths of the home then let a crowd of silent IDs stop all renewals, so eight answers always do, and a crowded home sends the question on to a salted one. A model that tested the fix found that the last running member of two never heard enough after a restart. So the lookup must settle only if the edit would rise and the network has eight members.
+Refusal by the holders alone was considered and dropped: liars and new holders would still hand out the higher number. Asking only where the number rises would have left programs' words to that refusal. At first a row waited even if the user had just spoken in it. `TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime` showed that a new list then goes nowhere while all holders catch up, so such a row is exempt. And at first one other holder's answer was always enough, which let a month-old backup sign on a housemate's word while the line was down. Asking for two fifths of the home then let a crowd of silent IDs stop all renewals, so eight answers always do, and a crowded home sends the question on to a salted one. A model that tested the fix found that the last running member of two never heard enough after a restart. So the lookup must settle only if the edit would rise and the network has eight members. It also found that after a lost disk, holders refused a list's lots for minutes, since new rows were never asked about. They are now, once one has fallen short.
 
 **Cost.** After a start, the first renewal of each key waits for a round trip, and in another zone for a lookup of its block's members. An offer that is over 14 days old is not signed while most of its home is silent. Holders keep the records of an owner who has left for 48 hours, where they kept them for 24 at the default lifetime. A restore after that, or beyond a partition from all holders, can still bring back an old word.
 
