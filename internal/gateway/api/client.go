@@ -130,11 +130,20 @@ func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
 			}
 		}
 	}
-	answer, err := call[Answer](ctx, c, r)
-	if err == nil {
-		_, err = answer.dropExpired(c.now())
+	// An owner who drops out may have renewed its record, so it is asked for once more.
+	for again := false; ; again = true {
+		answer, err := call[Answer](ctx, c, r)
+		dropped := false
+		if err == nil {
+			dropped, err = answer.dropExpired(c.now())
+		}
+		if err != nil || !dropped || again {
+			return answer, err
+		}
+		if r.early != nil {
+			r.early = func(Early) {} // The caller has had those.
+		}
 	}
-	return answer, err
 }
 
 // Status returns how the node is doing.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,5 +52,31 @@ func TestAClientWaitsForALookupOfEachHashInALink(t *testing.T) {
 	}}
 	if _, err := c.FindContent(t.Context(), keys, Query{}); allowed < 80*time.Second {
 		t.Errorf("it takes the node for hung after %v (%v)", allowed, err)
+	}
+}
+
+func TestAClientAsksAgainForAnOwnerWhoseRecordHasExpiredOnItsWay(t *testing.T) {
+	steady, renewed := Record{Expires: time.Now().Add(time.Hour)}, Record{Seq: 2, Expires: time.Now().Add(time.Hour)}
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		records := []Record{steady, renewed}
+		if requests.Add(1)%2 == 1 {
+			records[1] = Record{Seq: 1, Expires: time.Now().Add(-time.Second)}
+		}
+		if r.URL.Path != lookupsPath {
+			send(w, Answer{Records: records, Settled: true})
+			return
+		}
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		send(w, Lookup{Key: "a", Status: 200, Records: records})
+	}))
+	defer server.Close()
+	c := NewClient(server.URL)
+	var line Lookup
+	if err := c.FindAll(t.Context(), []string{"a"}, Query{}, func(l Lookup) { line = l }); len(line.Records) != 2 {
+		t.Errorf("a list gives %+v, %v", line, err)
+	}
+	if a, err := c.FindPeer(t.Context(), lanternway.PeerKey{}, Query{}); len(a.Records) != 2 {
+		t.Errorf("a lookup gives %d records, %v", len(a.Records), err)
 	}
 }

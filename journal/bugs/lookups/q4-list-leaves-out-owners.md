@@ -6,8 +6,8 @@
 
 **Cause.** An answer that had waited was checked again, and a record that had expired or been outdated meanwhile was dropped. That says nothing of whether its owner has a newer one.
 
-**Fix.** Such a key is looked up again, by the node or, if the line waited in a socket, by the command. The cursor of a hybrid goes back for an owner who drops out between its two lookups.
+**Fix.** Such a key is looked up again, by the node or, if the line waited in a socket, by the command, which does the same for a single lookup. The cursor of a hybrid goes back for an owner who drops out between its two lookups.
 
-**Test.** `TestAListThatWaitsForItsCallerKeepsAnOwnerWhoHasRenewed`.
+**Test.** `TestAListThatWaitsForItsCallerKeepsAnOwnerWhoHasRenewed` and `TestAClientAsksAgainForAnOwnerWhoseRecordHasExpiredOnItsWay`.
 
 **Cost.** Those lookups are made one at a time, since they must not wait again.
