@@ -3,10 +3,12 @@
 package dht
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -42,4 +44,26 @@ func TestLiarsAroundAKeyCannotTellALightClientHowLargeTheNetworkIs(t *testing.T)
 	for _, inviter := range []*node{honest[0], nil} {
 		w.lightClient(100, entrances, inviter)().expect(content(0), saved)
 	}
+}
+
+func TestALightClientWithOnlyIPv6FindsRecordsWhereFewMembersHaveIt(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 40, func(i int, n *node) {
+		if i < 10 {
+			n.also = publicV6(i)
+		}
+	})
+	saved := w.nodes[30].save(renewed(0))
+	var link []wire.Contact
+	for _, n := range w.nodes[:7] {
+		link = append(link, wire.Contact{ID: n.contact.ID, Addr: n.also})
+	}
+	start := func(light bool) *node {
+		n := w.add()
+		n.contact.Addr = publicV6(len(w.nodes))
+		n.adjust = func(cfg *Config) { cfg.Light, cfg.Members, cfg.Inviter = light, 40, link[0].Key }
+		return n.startWith(link...)
+	}
+	knownbug.Shows(t, "S9", errors.Is(start(true).find(content(0)).Err, ErrTimedOut), "its lookup timed out")
+	start(false).expect(content(0), saved)
 }
