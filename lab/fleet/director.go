@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
@@ -51,7 +52,7 @@ func (f *fleet) direct() {
 	}
 	f.sizes = map[plan.Step]int{}
 	for start, members := range f.Counts {
-		if members >= severalZones && f.ours(start.Peer) {
+		if membership.ShapeFor(float64(members)).ZoneBits > 0 && f.ours(start.Peer) {
 			f.sizes[start] = members
 		}
 	}
@@ -162,9 +163,6 @@ func (f *fleet) bootstrap(start plan.Step) (contacts []wire.Contact) {
 	}
 	return contacts
 }
-
-// severalZones is a little under the fewest members that any build of the lab's divides into zones.
-const severalZones = 1500
 
 // networkFileFor returns the network file for a Start step. Nodes are not told the network's size, which is the harder
 // way to join. Among several zones they all are, as by a link, since they could not list a silent bootstrap peer.

@@ -171,6 +171,17 @@ func TestRules(t *testing.T) {
 	}
 }
 
+func TestAMinuteOfNotFoundIsLostAsWellAsDenied(t *testing.T) {
+	report := judged(func(y *story) {
+		for at := 110; at <= 170; at += 10 {
+			y.find(at)
+		}
+	})
+	if len(report.breaches[Lost]) == 0 || len(report.breaches[Denied]) == 0 {
+		t.Error(report.Evidence())
+	}
+}
+
 func TestSuccess(t *testing.T) {
 	type ask func(y *story, at int, fail bool)
 	find := func(draw string, node int, spoil func(*h.Call)) ask {
