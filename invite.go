@@ -125,18 +125,43 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 		return []Contact{c}, err
 	case status.Role == Serving || status.Role == CatchingUp:
 		addrs = status.Addresses
+		if alone && n.mayHaveMoved(status) {
+			return nil, fmt.Errorf("no peer has reached this node since it started, so it cannot tell whether "+
+				"it is still at %v, which is not this machine's address; give its host", addrs[0])
+		}
+	case alone:
+		addrs = append([]netip.AddrPort{status.Mapping.External}, n.local()...)
 	}
-	// The address that it remembers may be that of another machine, from which its folder was moved.
-	if alone {
-		addrs = slices.Concat(addrs, []netip.AddrPort{status.Mapping.External}, n.local())
+	return n.contactsAt(addrs), nil
+}
+
+// mayHaveMoved reports whether n only remembers its addresses, and the machine has others. Its folder may be from
+// another machine. Or it may be in a VPN, so the machine's own must not go into a link unasked.
+func (n *Node) mayHaveMoved(status Status) bool {
+	var reached bool
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { reached = p.Visited() })
+	// A home's machine has a public address in IPv6, which says nothing of the router's in IPv4.
+	local := slices.DeleteFunc(slices.Clone(n.local()), func(own netip.AddrPort) bool {
+		return !slices.ContainsFunc(status.Addresses, func(a netip.AddrPort) bool {
+			return a.Addr().Is4() == own.Addr().Is4()
+		})
+	})
+	machine, remembered := n.contactsAt(local), n.contactsAt(status.Addresses)
+	if reached || len(machine) == 0 || len(remembered) == 0 {
+		return false
 	}
+	return !slices.ContainsFunc(remembered, func(c Contact) bool { return slices.Contains(machine, c) })
+}
+
+// contactsAt returns n at those of addrs that a newcomer could use.
+func (n *Node) contactsAt(addrs []netip.AddrPort) (own []Contact) {
 	for _, addr := range addrs {
 		usable := n.network.file().Allows(addr) && addr.Addr().IsLoopback() == n.addr.Addr().IsLoopback()
 		if c := contactAt(n.key, addr); usable && len(own) < invitedPeers && !slices.Contains(own, c) {
 			own = append(own, c)
 		}
 	}
-	return own, nil
+	return own
 }
 
 func (n *Node) contactOn(host string) (Contact, error) {

@@ -3,6 +3,7 @@ package lanternway
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -22,15 +23,22 @@ func TestAnInvitationHasPeersInBothIPVersions(t *testing.T) {
 	}
 }
 
-func TestANodeThatNobodyAnswersInvitesToItsMachineToo(t *testing.T) {
+func TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway(t *testing.T) {
 	t.Parallel()
-	n := testnet(t, 8).Nodes[0]
-	moved := Status{Role: Serving, Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.77:7500")}}
-	for _, alone := range []bool{false, true} {
-		own, err := n.ownContacts(moved, "", alone)
-		check(t, err)
-		if slices.Contains(own, contactAt(n.key, n.addr)) != alone {
-			t.Errorf("alone: %t. It names %v, and is at %v", alone, own, n.addr)
-		}
+	net := testnet(t, 8)
+	elsewhere := netip.MustParseAddrPort("127.0.0.77:7500")
+	remembered := Status{Role: Serving, Addresses: []netip.AddrPort{elsewhere}}
+
+	reached := net.Nodes[0]
+	own, err := reached.ownContacts(remembered, "", true)
+	if err != nil || !slices.Equal(own, []Contact{contactAt(reached.key, elsewhere)}) {
+		t.Errorf("a node that peers reach at another address names %v (%v)", own, err)
+	}
+
+	network := *net.Network
+	network.Bootstrap, network.Peers = nil, nil
+	unreached := start(t, Config{Dir: t.TempDir(), Network: &network, Listen: "127.0.0.1:0"})
+	if own, err := unreached.ownContacts(remembered, "", true); err == nil || !strings.Contains(err.Error(), "give its host") {
+		t.Errorf("a node that nobody has reached names %v (%v)", own, err)
 	}
 }

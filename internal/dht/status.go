@@ -153,6 +153,9 @@ func (p *Peer) LinkSize() int {
 // Contacts yields the members that the peer lists and would ask.
 func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
 
+// Visited reports whether any peer has asked this one anything since it started.
+func (p *Peer) Visited() bool { return !p.watch.visited.IsZero() }
+
 // Invitees returns the other members who have answered a lookup, if the peer lists them at those addresses. Any liar
 // can have a lookup ask its accomplices, members or not.
 func (p *Peer) Invitees(steps []lookup.Step) (members []wire.Contact) {

@@ -83,3 +83,12 @@ func TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer(t 
 	w.run(time.Minute)
 	knownbug.Shows(t, "S2", errors.Is(n.find(content(0)).Err, ErrNotFound), "a saved key was not found")
 }
+
+func TestALinkToADozenMembersWorksWhileFourAreOn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	saved := w.nodes[9].save(renewed(0))
+	kill(w.nodes[4:])
+	w.run(6 * time.Hour)
+	w.invite(12, w.nodes[1:8])().expect(content(0), saved)
+}

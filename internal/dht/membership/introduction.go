@@ -26,6 +26,8 @@ const (
 	// Half of a small community may switch off for the night. A network of largeNetwork members seldom shrinks so far,
 	// but where few homes can be reached, Sybils may be half of its members. islandShare is a little above that.
 	largeNetwork, islandShare = 1000, 0.55
+	// smallIslandShare is a little above the Sybils' fifth. Two thirds of a dozen homes may well be off for the night.
+	smallIslandShare = 0.25
 )
 
 // An Introduction is what a newcomer is waiting for. The zero value is nothing.
@@ -188,7 +190,7 @@ func (b *Book) missesGiven() bool {
 	if b.expected >= leastExpected || b.heardVoucher() || b.accounted {
 		return false
 	}
-	if b.expected > 0 && b.lists(rpc.Plenty) {
+	if b.expected > 0 && b.lists(smallIslandShare) {
 		return false
 	}
 	missing := slices.DeleteFunc(b.givenKeys(), func(key identity.Key) bool {

@@ -6,8 +6,8 @@
 
 **Cause.** The address on disk was preferred to the machine's own, though nobody had confirmed it. The second machine uses the founder's LAN address only to join and gossip, and takes no reply from it as a sign that its line works.
 
-**Fix.** A node that nobody answers puts its machine's addresses in the link as well. No fix for the second machine has been tried.
+**Fix.** A node that nobody has reached since its start, and whose machine has another public address, asks for `--host`. No fix for the second machine has been tried.
 
-**Cost.** Such a link can be one address longer.
+**Cost.** None was measured.
 
-**Tests.** `TestANodeThatNobodyAnswersInvitesToItsMachineToo`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` is expected to fail.
+**Tests.** `TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` is expected to fail.
