@@ -173,8 +173,9 @@ func replace(ctx context.Context, c Client, t torrent, old []string, want string
 		return remove(ctx, c, t, old)
 	}
 	var twins, others []string
+	_, refusesTwins := c.(*transmission)
 	for _, u := range old {
-		if strings.Split(u, "?")[0] == strings.Split(want, "?")[0] {
+		if refusesTwins && strings.Split(u, "?")[0] == strings.Split(want, "?")[0] {
 			twins = append(twins, u)
 		} else {
 			others = append(others, u)

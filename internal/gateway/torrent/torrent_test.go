@@ -115,7 +115,7 @@ func TestWhichTorrentsGetTheTracker(t *testing.T) {
 		{trackers: "theirs http://127.0.0.1:7400", private: true, detach: "-http://127.0.0.1:7400"},
 		{trackers: "", unread: true, attach: "+ours?unread=1"},
 		{trackers: "ours?unread=1", unread: true, detach: "-ours?unread=1"},
-		{trackers: "ours?unread=1", attach: "-ours?unread=1 +ours", detach: "-ours?unread=1"},
+		{trackers: "ours?unread=1", attach: "+ours -ours?unread=1", detach: "-ours?unread=1"},
 		{trackers: "ours?unread=1", private: true, attach: "-ours?unread=1", detach: "-ours?unread=1"},
 		{trackers: "ours?unread=1 theirs", private: true, attach: "-ours?unread=1", detach: "-ours?unread=1"},
 		{trackers: "alias", unread: true, attach: "+ours -alias", detach: "-alias"},
