@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -194,4 +195,15 @@ func TestALightClientThatWatchesIsToldToLookAgainWithinAMinute(t *testing.T) {
 	if hints == 0 || len(n.results[call]) > hints {
 		t.Errorf("it had %d hints while it watched, and %d in all", hints, len(n.results[call]))
 	}
+}
+
+func TestALightClientFindsARecordWhileHalfOfASmallCommunityIsOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	saved := w.nodes[0].save(renewed(0))
+	kill(w.nodes[6:])
+	w.run(2 * time.Minute)
+	w.nodes[1].expect(content(0), saved)
+	r := w.lightClient(12, w.nodes[:6], w.nodes[1])().find(content(0))
+	knownbug.Shows(t, "light-half-off", errors.Is(r.Err, ErrTimedOut), "it timed out on a record that a node finds")
 }
