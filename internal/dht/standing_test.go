@@ -79,6 +79,36 @@ func TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse(t *testing.T) 
 	}
 }
 
+func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	day, night := w.nodes[:11], w.nodes[11:]
+	for _, n := range day {
+		n.kill()
+	}
+	w.run(time.Minute)
+	saved := night[0].save(provide(0))
+	for _, n := range night {
+		n.paused = true
+	}
+	for _, n := range day {
+		n.start()
+		w.run(10 * time.Second)
+	}
+	for i := range 100 {
+		if errors.Is(day[i%len(day)].find(content(0)).Err, ErrNotFound) {
+			t.Fatalf("lookup %d denies the key", i)
+		}
+		w.run(time.Second)
+	}
+	for _, n := range night[:2] {
+		n.resume()
+	}
+	w.run(time.Minute)
+	day[0].expect(content(0), saved)
+	day[0].expect(content(1))
+}
+
 func TestAListOfMembersThatCannotBeReadDoesNotStopAStart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)

@@ -61,6 +61,10 @@ func (r *Repairer) inherit(given record.Record) {
 }
 
 func (r *Repairer) setLost(since time.Time) {
+	if !since.IsZero() {
+		r.env.Warn("this node may lack its community's records. Lookups of keys that it does not hold " +
+			"time out until a member that has them is back, or 8 members have joined")
+	}
 	r.lostSince = since
 	r.Save(timeEntry(lostKey, since))
 }

@@ -24,6 +24,7 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 		r.reconciling = slices.Delete(r.reconciling, i, i+1)
 		if o.Answered && !o.cutShort() && !o.PutOff {
 			r.sources.finished(with.Position)
+			r.catchUp.noteCompared(with.Position, o)
 		}
 		isRoot := o.Compared && !o.Rootless && o.Whole()
 		if isRoot && r.Bare && r.sourceless() {
