@@ -65,7 +65,9 @@ type Status struct {
 	Introduction Introduction
 	// Overload is what has kept the node from doing all that it is asked in the last few seconds, if anything.
 	Overload Overload
-	// DiskErr is why the node takes no new records, if its disk is the reason.
+	// StoreLost says that the node has begun without its store, and has yet to find a member who has its records.
+	StoreLost bool
+	// DiskErr is why the node takes no new records or cannot give some, if its disk is the reason.
 	DiskErr error
 	Uptime  time.Duration
 
@@ -118,15 +120,16 @@ type Traffic struct{ Packets, Bytes uint64 }
 func (n *Node) Status() Status {
 	var s dht.Status
 	var behindRouters, listed, silent int
+	var lost bool
 	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
-		s, behindRouters = p.Status(now), p.BehindRouters()
+		s, behindRouters, lost = p.Status(now), p.BehindRouters(), p.Lost()
 		listed, silent = p.Attendance()
 	})
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
-		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed,
+		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed, StoreLost: lost,
 		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,

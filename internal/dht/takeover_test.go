@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -86,6 +87,35 @@ func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T
 			}
 		}
 	}
+}
+
+// No timer may end the doubt, since the founder sees the same as in
+// TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved. So it misses this bound.
+func TestAFounderWhoseCommunityIsGoneComesToSayThatAKeyHasNothing(t *testing.T) {
+	t.Parallel()
+	w, founder, newcomer := movedFounder(t, 2, true)
+	w.nodes[1].kill()
+	w.run(10 * time.Minute)
+	timedOut := errors.Is(newcomer.find(content(1)).Err, ErrTimedOut)
+	knownbug.Shows(t, "U6", timedOut, "a key without records still times out after 10 minutes")
+	if !founder.Lost() {
+		t.Error("the founder does not report why")
+	}
+}
+
+func TestAFounderThatIsLostCanBeginAgainWithANewIdentity(t *testing.T) {
+	t.Parallel()
+	w, founder, _ := movedFounder(t, 2, false)
+	w.run(time.Minute)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	reborn := w.add()
+	reborn.saved = founder.saved
+	reborn.startWith()
+	client := w.add().startWith(reborn.contact)
+	w.run(time.Minute)
+	client.expect(content(1))
 }
 
 func TestAFounderWhoseCommunityIsGoneSaysThatAKeyHasNothingOnceItHasANewOne(t *testing.T) {

@@ -17,9 +17,9 @@ func (r *Repairer) Founded() {
 	}
 }
 
-// lost reports whether the peer may be on an island, without its community's records. Time does not end that. But once
+// Lost reports whether the peer may be on an island, without its community's records. Time does not end that. But once
 // the island is large enough to save records, it is a network like any other.
-func (r *Repairer) lost() bool {
+func (r *Repairer) Lost() bool {
 	known := !r.lostSince.IsZero()
 	if !known && !r.sourceless() {
 		return false
@@ -44,7 +44,7 @@ func (r *Repairer) sourceless() bool {
 // noteLost keeps the disk up to date. So the peer stays lost when the lapsed are forgotten, and does not become so
 // again when a network that has grown shrinks.
 func (r *Repairer) noteLost() {
-	switch lost := r.lost(); {
+	switch lost := r.Lost(); {
 	case lost && r.lostSince.IsZero():
 		r.setLost(r.catchUp.started)
 	case !lost && !r.lostSince.IsZero():
@@ -61,10 +61,6 @@ func (r *Repairer) inherit(given record.Record) {
 }
 
 func (r *Repairer) setLost(since time.Time) {
-	if !since.IsZero() {
-		r.env.Warn("this node may lack its community's records. Lookups of keys that it does not hold " +
-			"time out until a member that has them is back, or 8 members have joined")
-	}
 	r.lostSince = since
 	r.Save(timeEntry(lostKey, since))
 }

@@ -22,7 +22,7 @@ const movingTime = 90 * time.Second
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case r.lost(), r.quorumUnheard(keyspace.Ball{Centre: point, Radius: r.members.Radius(heldSize)}):
+	case r.Lost(), r.quorumUnheard(keyspace.Ball{Centre: point, Radius: r.members.Radius(heldSize)}):
 		return true
 	case c.alone && r.members.Zone.Len() <= 1 && (r.env.Since(c.started) < foundingTime || r.Bare && r.env.Since(c.started) < movingTime):
 		return true

@@ -71,8 +71,8 @@ func (p patient) members() int {
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{
-	standing, objections, badDisk, badClock, unintroduced, mostlySilent, tooFewPeers, outdated, failed, storeFull,
-	overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion,
+	standing, objections, badDisk, badClock, unintroduced, mostlySilent, tooFewPeers, storeLost, outdated, failed,
+	storeFull, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion,
 }
 
 func diagnose(p patient) (findings []Finding) {
@@ -227,8 +227,22 @@ func badDisk(p patient) *Finding {
 		return nil
 	}
 	return &Finding{
-		"disk", levelProblem, "The disk is full or failing", fmt.Sprintf("The node takes no new records: %v.", p.DiskErr),
+		"disk", levelProblem, "The disk is full or failing",
+		fmt.Sprintf("The node refuses what needs the disk: %v.", p.DiskErr),
 		"Free some space on the disk that has the node's data folder, or if it has room, see why it fails or does not answer. The node then carries on by itself.",
+	}
+}
+
+func storeLost(p patient) *Finding {
+	if !p.StoreLost {
+		return nil
+	}
+	return &Finding{
+		"store-lost", levelWarning, "This node may lack its community's records",
+		"It has started with an identity from before and no store, and has found no member who has its records. " +
+			"So lookups of keys that it has nothing for time out.",
+		"Restore its whole data folder, or bring back a member that others can reach. This also ends once there are 8 members. " +
+			"If no other node ever held records, move identity.toml out of the data folder, start again, and hand out a new link.",
 	}
 }
 

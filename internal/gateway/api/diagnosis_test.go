@@ -59,6 +59,7 @@ func TestDiagnosis(t *testing.T) {
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 1, Newer: 1})},
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Network: 2})},
 		{"serving outdated", "keeps its key", func(p *patient) { p.Outdated = true }},
+		{"serving store-lost", "time out", func(p *patient) { p.StoreLost = true }},
 		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
 		{"serving", "", func(p *patient) { p.ClockAhead = time.Minute }},
 		{"serving clock", "add -5m0s to", func(p *patient) { p.ClockAhead = 5 * time.Minute }},

@@ -25,3 +25,8 @@
 **Tests.** `TestARestartDoesNotMakeAMemberWithAnEmptyDiskDenySavedKeys` and `TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved` in `internal/dht`, and `TestAMemberWhoseStoreIsWellFilledHasEveryUpdateWhenItServes` in `replication`.
 
 **The same by a timer.** Waiting longer in the first test showed that no restart was needed. After half an hour the members who were off had lapsed, so no listed holder was silent, and the emptied member became sure. It now counts as lost, like the founder. `TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse` shows it.
+
+**Still open: the timers of [lagging](../../lagging.md).** A reader who cannot hear the one good holder, even through others, gets the old version after 3 minutes, and members serve while that holder is paused.
+I tried keeping a holder indispensable for as long as a member lags, once it has given a record and is known to have more. In simulation the old version no longer came after 3 minutes. But a liar who feeds the home and ignores readers then went on hiding saved records, and members still served while the holder was paused. So that was dropped.
+Catching up key by key was not built. The holder would get the same request as a relay already makes, and a liar would ignore it likewise.
+`TestAHomeOnOldDisksGivesNoOldVersionHoweverLongTheHolderIsUnheard` and `TestAHomeOnOldDisksDoesNotServeWhileTheHolderIsPaused` are expected to fail.
