@@ -10,9 +10,12 @@ import (
 // maxConnections is four for each watch that a node allows.
 const maxConnections = 16384
 
+// spareDescriptors is twice what the node is left with under the usual limit of 1,024.
+const spareDescriptors = 512
+
 const tooMany = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n" +
 	"Content-Type: application/problem+json\r\n\r\n" +
-	`{"type":"about:blank","title":"Service Unavailable","status":503,"detail":"the node has too many connections"}`
+	`{"type":"about:blank","title":"Service Unavailable","status":503,"detail":"the node has too many connections, and has changed nothing"}`
 
 // crowd counts the connections at all doors, since they share the process's file descriptors.
 var crowd struct {
@@ -20,12 +23,12 @@ var crowd struct {
 	all, foreign int
 }
 
-// Count is the ConnState of every server that has a door. It turns connections away before they take the last quarter
-// of the file descriptors, which the node needs for its disk. Other machines may have only half of the room.
+// Count is the ConnState of every server that has a door. It turns connections away before they take the last
+// file descriptors, which the node needs for its disk. Other machines may have only half of the room.
 func Count(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if !hasRoom(conn, 1, min(maxConnections, descriptorLimit()/4*3)) {
+		if !hasRoom(conn, 1, roomWith(descriptorLimit())) {
 			_, _ = io.WriteString(conn, tooMany) // A new connection has room for that, and is closed in any case.
 			conn.Close()
 		}
@@ -33,6 +36,11 @@ func Count(conn net.Conn, state http.ConnState) {
 		hasRoom(conn, -1, 0)
 	case http.StateActive, http.StateIdle:
 	}
+}
+
+// roomWith returns how many connections a process may have that may open so many files.
+func roomWith(descriptors int) int {
+	return min(maxConnections, descriptors-min(descriptors/4, spareDescriptors))
 }
 
 // hasRoom counts a connection that comes or goes, and reports whether it is within a limit.

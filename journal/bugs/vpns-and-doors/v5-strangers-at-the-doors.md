@@ -6,7 +6,7 @@
 
 **Cause.** No listener had a bound.
 
-**Fix.** The doors together take at most 16,384 connections, and on Linux at most three quarters of the descriptors. Other machines get half of that. The rest get 503 at once.
+**Fix.** The doors together take at most 16,384 connections, and on Linux leave a quarter of the descriptors, or 512 if that is less. Other machines get half of the room. The rest get 503 at once. At first a quarter was always left, which turned away 750 of the 6,000 withdrawals of X3.
 The other two parts are not fixed. A plain forwarder sends the same bytes from the same kind of socket as a local program, so only a secret could tell them apart, and the documented use of the API by Kubo and by scripts has none.
 A forged announce comes from the user's real client, which a stranger's torrent has given a URL. Torrents carry the tracker's plain URL, so that can have no secret either. Asking the client by a handshake before each lease might do, and has not been tried.
 
