@@ -1,6 +1,8 @@
 package lanternway
 
 import (
+	"context"
+	"iter"
 	"testing"
 	"time"
 
@@ -40,7 +42,12 @@ func TestAnAnswerLacksAnOfferThatHasRunOutBeforeItsRecord(t *testing.T) {
 	_, err := owner.Provide(t.Context(), key, Offer{Addresses: []multiaddr.Multiaddr{brief}, Lifetime: 3 * time.Second, Once: true})
 	check(t, err)
 	check(t, owner.Close())
-	time.Sleep(3 * time.Second)
+	over := time.Now().Add(3 * time.Second)
+	next := pull(t, func(ctx context.Context) iter.Seq2[Answer, error] { return nodes[2].Watch(ctx, key, Query{}) })
+	for records, _ := next(); len(records) != 1 || len(records[0].Addresses) != 1; {
+		records, _ = next()
+	}
+	time.Sleep(time.Until(over))
 	for _, q := range []Query{{}, {Online: true}} {
 		if got := find(t, nodes[1], key, q).Records[0].Addresses; len(got) != 1 || !got[0].Equal(leased) {
 			t.Errorf("the answer has %v", got)

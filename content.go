@@ -191,6 +191,10 @@ func parseInfoHash(kind, text string) (Key, error) {
 // parameter with a semicolon or a bare percent sign, and names have both.
 func parseMagnet(link string) (c Content, err error) {
 	link = joinLines(link)
+	// A mail's plain text has a link twice, as LINK<LINK>.
+	if first, second, twice := strings.Cut(link, "<magnet:"); twice && strings.TrimSpace(first)+">" == second {
+		link = strings.TrimSpace(first)
+	}
 	if secondLink.MatchString(link) {
 		return c, errors.New("that is a list of several links or hashes; give them one at a time")
 	}

@@ -128,7 +128,9 @@ func TestAHybridTorrentIsFoundUnderEitherHash(t *testing.T) {
 func TestSeveralLinksAreNotTakenForOne(t *testing.T) {
 	const hash = "c12fe1c06bba254a9dc9f519b335aa7c1367a88a"
 	const link = "magnet:?xt=urn:btih:" + hash + "&dn=A film"
-	for _, text := range []string{link + link, link + " " + link, link + "\n" + link, link + " " + hash} {
+	other := strings.Repeat("1", 40)
+	next := "magnet:?xt=urn:btih:" + other
+	for _, text := range []string{link + next, link + " " + next, link + "\n" + next, link + " " + other, link + link + next} {
 		if c, err := ParseContent(text); err == nil || !strings.Contains(err.Error(), "several") {
 			t.Errorf("%q is %v (%v)", text, c, err)
 		}

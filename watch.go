@@ -2,7 +2,6 @@ package lanternway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +29,7 @@ const firstRetry, lastRetry = 250 * time.Millisecond, 30 * time.Second
 // gets, changed or not. Any other error is the last thing that it yields. It ends without one when ctx does.
 //
 // q must have no Cursor, no Early, and no Limit above [DefaultLimit]. All of a node's watches together cost under
-// 1 kB a second while nothing changes and the keys' holders confirm that.
+// 1 kB a second while nothing changes.
 func (n *Node) Watch(ctx context.Context, key Key, q Query) iter.Seq2[Answer, error] {
 	return n.WatchContent(ctx, Content{Keys: []Key{key}}, q)
 }
@@ -101,9 +100,7 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 		case errors.As(err, &refused), ctx.Err() != nil:
 			return err
 		case err == nil:
-			if !w.isCutShort(page) {
-				retry = 0
-			}
+			retry = 0
 			if shown == nil || !samePage(*shown, page) {
 				shown, warned = &Answer{Records: slices.Clone(page.Records), Next: page.Next}, false
 				if !yield(page, nil) {
@@ -124,11 +121,6 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 		}
 	}
 	return nil
-}
-
-// isCutShort reports whether a page has room for more, and its lookup could not find out that there is none.
-func (w watch) isCutShort(page Answer) bool {
-	return page.Next != "" && len(page.Records) < cmp.Or(w.query.Limit, DefaultLimit)
 }
 
 // A refusedWatch is an error of the watch itself, and not of one lookup.
@@ -176,7 +168,10 @@ func await(ctx context.Context, hints <-chan dht.Result, reblocked <-chan struct
 // samePage reports whether two pages have the same versions, in any order, and agree on whether there may be more.
 func samePage(a, b Answer) bool {
 	gone := func(r Record) bool {
-		return !slices.ContainsFunc(b.Records, func(other Record) bool { return bytes.Equal(r.Signed, other.Signed) })
+		return !slices.ContainsFunc(b.Records, func(other Record) bool {
+			// An offer may run out before its record does.
+			return bytes.Equal(r.Signed, other.Signed) && len(r.Addresses) == len(other.Addresses)
+		})
 	}
 	return len(a.Records) == len(b.Records) && (a.Next == "") == (b.Next == "") && !slices.ContainsFunc(a.Records, gone)
 }

@@ -99,3 +99,21 @@ func TestAWatchWithALimitSaysWhetherThereIsMore(t *testing.T) {
 	}
 	t.Error("no page has said that there is a third provider")
 }
+
+func TestAWatchWithALimitShowsAnOwnerWhoIsOnline(t *testing.T) {
+	t.Parallel()
+	nodes, key := testnet(t, 11).Nodes, keyNamed("film")
+	provide(t, nodes[10], key)
+	provide(t, nodes[9], key)
+	check(t, nodes[10].Close())
+	eventually(t, "the first owner is no longer online", func() bool {
+		time.Sleep(time.Second)
+		return find(t, nodes[1], key, Query{Online: true}).Records[1].Presence == Offline
+	})
+	next := pull(t, func(ctx context.Context) iter.Seq2[Answer, error] {
+		return nodes[1].Watch(ctx, key, Query{Online: true, Limit: 1})
+	})
+	if records, err := next(); len(records) != 1 || records[0].Owner != nodes[9].Key() {
+		t.Errorf("it shows %v (%v)", records, err)
+	}
+}

@@ -52,3 +52,18 @@ func TestNamesAreSentAgainIfTheNodeGoesAwayMeanwhile(t *testing.T) {
 		t.Errorf("the names were sent %d times (%v)", tries.Load(), err)
 	}
 }
+
+func TestFindMakesNoSecondLookupOnANodeThatIsCutOff(t *testing.T) {
+	var tries atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		tries.Add(1)
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusGatewayTimeout)
+		fmt.Fprintf(w, `{"type": "urn:lanternway:problem:timed-out", "detail": "timed out: %v"}`, lanternway.ErrNoPeers)
+	}))
+	defer node.Close()
+	_, err := findItem(t.Context(), api.NewClient(node.URL), itemsOf(fmt.Sprintf("%064d", 1))[0], api.Query{})
+	if exitCode(err) != exitFailed || tries.Load() != 1 {
+		t.Errorf("after %d lookups it ends with %v", tries.Load(), err)
+	}
+}

@@ -75,7 +75,7 @@ func findItem(ctx context.Context, c *api.Client, it item, q api.Query) (api.Ans
 	answer, err := c.FindContent(ctx, it.keys(), q)
 	torrent, ok := it.asInfoHash()
 	// While most members are silent, records are found and their absence is not.
-	unsure := errors.Is(err, lanternway.ErrTimedOut)
+	unsure := errors.Is(err, lanternway.ErrTimedOut) && !saysCutOff(err.Error())
 	if !ok || (!unsure && !isNothing(answer, err)) {
 		return answer, err
 	}
@@ -86,6 +86,9 @@ func findItem(ctx context.Context, c *api.Client, it item, q api.Query) (api.Ans
 	fmt.Fprintf(os.Stderr, "lanternway: note: taking it for a version 2 info hash, whose key is %v\n", torrent)
 	return other, otherErr
 }
+
+// saysCutOff reports whether a node's words about a failure mean that any other call would fail too.
+func saysCutOff(detail string) bool { return strings.Contains(detail, lanternway.ErrNoPeers.Error()) }
 
 // isNothing reports whether a lookup has settled that there are no records, or none after its cursor.
 func isNothing(answer api.Answer, err error) bool {

@@ -182,7 +182,7 @@ func (s *search) ask(ctx context.Context, part []item) (rest []item, err error) 
 		if it.timedOut != nil && l.Status == http.StatusNotFound {
 			l = *it.timedOut
 		}
-		empty := l.Status == http.StatusNotFound || l.Status == http.StatusGatewayTimeout
+		empty := l.Status == http.StatusNotFound || (l.Status == http.StatusGatewayTimeout && !saysCutOff(l.Detail))
 		if key, ok := it.asInfoHash(); ok && !it.listed && empty {
 			other := item{what: it.what, key: key, standsFor: it.key}
 			if l.Status != http.StatusNotFound {

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -169,17 +168,18 @@ func (j *job) run(ctx context.Context, items iter.Seq[item]) error {
 	return b.await(ctx)
 }
 
-// withoutUnknownPrivate lets a private torrent be withdrawn if the node has published it, and otherwise leaves it out.
+// withoutUnknownPrivate lets a private torrent be withdrawn if the node has published it, and otherwise leaves it out
+// of a folder. One that the user has named is then refused, since a node with an old disk may have forgotten it.
 func (c *client) withoutUnknownPrivate(ctx context.Context, list []item) (kept []item) {
 	for _, it := range list {
 		if it.private {
 			progress, err := c.Progress(ctx, it.keys())
-			if err == nil && len(progress.Publications) == 0 {
+			it.private, it.err = len(progress.Publications) == 0, err
+			if err == nil && it.private && it.inFolder {
 				fmt.Fprintf(os.Stderr, "lanternway: note: %s is a private torrent that this node does not provide, so nobody is told of it\n",
 					printable(it.what))
 				continue
 			}
-			it.private, it.err = err != nil, err
 		}
 		kept = append(kept, it)
 	}
@@ -219,7 +219,8 @@ func (j *job) oneByOne(ctx context.Context, list []item) {
 			o.err = j.leave(ctx, o.item, *why)
 			return
 		}
-		if j.publish(ctx, o); o.err != nil && strings.Contains(o.err.Error(), lanternway.ErrNoPeers.Error()) {
+		j.publish(ctx, o)
+		if o.err != nil && saysCutOff(o.err.Error()) {
 			stuck.Store(new(o.err))
 		}
 	}

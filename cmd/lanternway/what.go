@@ -33,6 +33,8 @@ type item struct {
 	others []lanternway.Key
 	// private marks a private torrent.
 	private bool
+	// inFolder marks a file that the user has named only by its folder.
+	inFolder bool
 	// listed marks a key from a list. standsFor is the key that the user gave, if this is another reading of it.
 	listed    bool
 	standsFor lanternway.Key
@@ -217,7 +219,9 @@ func itemsInFolder(folder string) (items []item) {
 		case isHidden && entry.IsDir():
 			return fs.SkipDir
 		case !isHidden && entry.Type().IsRegular():
-			items = append(items, itemInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within))))
+			it := itemInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within)))
+			it.inFolder = true
+			items = append(items, it)
 		}
 		return nil
 	})

@@ -185,6 +185,46 @@ func TestAWatchIsNotConfirmedByTheFewHoldersOnItsSideOfAPartition(t *testing.T) 
 	}
 }
 
+func TestWatchesCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24)
+	reader := w.nodes[3]
+	for i := range 100 {
+		w.nodes[4].save(provide(i))
+		reader.follow(content(i))
+	}
+	for _, n := range w.nodes[11:] {
+		n.kill()
+	}
+	bytes := 0
+	w.tap = func(from *node, d Datagram) bool {
+		if d.Purpose == wire.ForLookup && (from == reader || d.To == reader.contact.Addr) {
+			bytes += len(d.Data)
+		}
+		return true
+	}
+	const seconds = 600
+	if w.run(seconds * time.Second); bytes > 1000*seconds {
+		t.Errorf("they cost %d bytes a second", bytes/seconds)
+	}
+}
+
+func TestAWatchHearsOfAnOwnerWhoReturnsWhileItsWithdrawalIsLookedUp(t *testing.T) {
+	t.Parallel()
+	w, owners := crowdedKey(t, 12, 1)
+	reader := w.addBehindNAT()
+	w.run(time.Minute)
+	f := reader.follow(content(0))
+	w.nodes[10].delay = 100 * time.Millisecond
+	for gap := range 8 {
+		w.run(time.Minute)
+		owners[0].Publish(owners[0].clock(), withdrawal(0))
+		owners[0].drain()
+		w.run(time.Duration(gap) * 40 * time.Millisecond)
+		f.shows(3*time.Second, owners[0].save(provide(0)))
+	}
+}
+
 // Anyone can have honest holders hint in vain, with records that expire before they are looked up.
 func TestAWatchHearsWithinAMinuteThoughAllItsHoldersAreDiscredited(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package keylist
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -40,8 +41,22 @@ func goesOn(line string, rest *bufio.Reader) bool {
 		return false
 	}
 	next, _ := rest.Peek(1)
-	isTorn := strings.HasPrefix(line, "{") && string(next) == "{" && !strings.HasSuffix(strings.TrimSpace(line), "[")
-	return len(next) > 0 && !isTorn
+	if !strings.HasPrefix(line, "{") || string(next) != "{" {
+		return len(next) > 0
+	}
+	line = strings.TrimSpace(line)
+	return strings.ContainsAny(line[len(line)-1:], "[,:") && !startsWithDocument(rest)
+}
+
+// startsWithDocument tells an object that stands alone from one within another, by what comes after it.
+func startsWithDocument(r *bufio.Reader) bool {
+	ahead, _ := r.Peek(r.Size())
+	values := json.NewDecoder(bytes.NewReader(ahead))
+	if values.Decode(new(json.RawMessage)) != nil {
+		return false
+	}
+	after := bytes.TrimSpace(ahead[values.InputOffset():])
+	return len(after) == 0 || after[0] == '{'
 }
 
 // readJSON yields the entries in r up to its first damage, which it returns. It returns errLeft if yield has said no.
@@ -147,7 +162,7 @@ func (j *jsonList) valueIfAny(emit func(Entry), depth int) bool {
 func (j *jsonList) object(emit func(Entry), depth int) {
 	var own []Entry
 	var about remarks
-	found := false
+	found, keep := false, func(e Entry) { own = append(own, e) }
 	for j.more() {
 		field := j.word()
 		switch c, notAKey := lanternway.ParseContent(field); {
@@ -155,9 +170,14 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 			emit(j.remarks().on(Entry{Content: c}))
 			found = true
 		case slices.Contains(containers, field):
-			found = j.container(j.next(), emit, depth) || found
+			before := len(own)
+			holds := j.container(j.next(), keep, depth)
+			if field == "result" && len(own) == before+1 && errors.Is(own[before].Err, errNoField) {
+				own, holds = own[:before], false // It is some other result.
+			}
+			found = found || holds
 		case keyHeading.MatchString(field):
-			found = j.valueIfAny(func(e Entry) { own = append(own, e) }, depth) || found
+			found = j.valueIfAny(keep, depth) || found
 		case field == "instance": // A problem of this node's has the key only in its path.
 			if c, err := lanternway.ParseContent(strings.TrimPrefix(j.word(), "/v1/providers/")); err == nil {
 				own, found = append(own, Entry{Content: c}), true

@@ -93,6 +93,17 @@ var lists = map[string]string{
 	"hash,Private\nONE,No\nTWO,Yes\nHASH,\n":                                                 "ONE | private TWO | HASH",
 	`{"status":503,"instance":"/v1/providers/ONE"}`:                                          "ONE",
 
+	"ONE;film;1GB\n;TWO;not for sharing\n":                         "ONE",
+	"ONE ; holiday\n;TWO\nHASH\n":                                  "ONE holiday | HASH",
+	"{\"ONE\":\n{\"size\":1},\n\"TWO\":\n{\"size\":2}}":            "ONE | TWO",
+	"{\"torrents\":[{\"hash\":\"ONE\"},\n{\"hash\":\"TWO\"}\n]}":   "ONE | TWO",
+	`{"title":"Film","torrents":[{"hash":"ONE"}]}`:                 "ONE Film",
+	`{"torrents":["ONE"],"private":true}`:                          "private ONE",
+	`{"hash":"ONE","result":{"ok":true}}`:                          "ONE",
+	"Hash  Name  Private\nONE  My film  No\nTWO  Dr No  Yes\n":     "ONE My film  No | private TWO",
+	"hash,private,name\nONE,no,Me, myself\nTWO,yes,Oh, no\n":       "ONE | private TWO",
+	"magnet:?xt=urn:btih:HASH&dn=a<magnet:?xt=urn:btih:HASH&dn=a>": "HASH a",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 
@@ -142,6 +153,7 @@ func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 		`{"torrents":[["hashString","isPrivate"],["HASH",true]]}`: "a table of lists",
 		";ONE;one\nA;TWO;two":                                     "may be a comment",
 		`["ONE",` + strings.Repeat("[", 1000):                     "deep",
+		"magnet:?xt=urn:btih:HASH&dn=film ONE":                    "several",
 		"a\x00b\x00":                                              "UTF-16",
 		`{"owner": "ONE"}`:                                        "neither a key",
 		`["ONE", `:                                                "JSON",

@@ -23,8 +23,8 @@ type table struct {
 	delimiter rune
 	// privateColumn says which torrents are private. It counts from 1, and is 0 if there is none.
 	privateColumn int
-	// width is how many cells the last row with semicolons had.
-	width int
+	// lastRow has the cells of the last row with semicolons.
+	lastRow []string
 }
 
 var (
@@ -46,6 +46,7 @@ var (
 	remark = regexp.MustCompile(`\s+#\s.*`)
 	// restOfLink is what is left over when a delimiter in a magnet link's name has cut off one of its hashes.
 	restOfLink = regexp.MustCompile(`(?i)&(amp;)?xt(\.\d+)?=`)
+	namedLink  = regexp.MustCompile(`(?i)^magnet:\S*[?&]dn=`)
 	// asText is how a spreadsheet is told that some digits are no number.
 	asText = regexp.MustCompile(`^(?:="(\w+)"|'(\w+))$`)
 	// trailingComment begins after blank space, since a URL may have a # in it.
@@ -79,6 +80,10 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
 		return []lanternway.Content{alone}, false, nil
 	}
+	// Then a hash at its end may be a part of that name, or another item.
+	if t.delimiter == 0 && !hasSeveralCells(line) && namedLink.MatchString(line) {
+		return nil, false, notAKey
+	}
 	if strings.HasPrefix(line, "['") {
 		line = strings.Trim(line, "[]") // It is a list as Python prints it.
 	}
@@ -86,7 +91,7 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 		cells := cellsBy(delimiter)
 		if contents, err := t.contentsOf(cells, delimiter); len(contents) > 0 || err != nil {
 			if delimiter == ';' {
-				t.width = len(cells)
+				t.lastRow = cells
 			}
 			return contents, private, err
 		}
@@ -99,10 +104,13 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 	return []lanternway.Content{alone}, private, notAKey
 }
 
-// marksPrivate also holds for a row with more cells than headings, since its columns cannot be told.
+// marksPrivate takes any cells beyond the headings for parts of the name, which may have delimiters in it.
 func (t *table) marksPrivate(cells []string) bool {
-	says := len(cells) >= t.privateColumn && !notPrivate.MatchString(cells[t.privateColumn-1])
-	return says || len(cells) > len(t.headings)
+	at := t.privateColumn - 1
+	if slices.ContainsFunc(t.headings[:at], nameHeading.MatchString) {
+		at += max(len(cells)-len(t.headings), 0)
+	}
+	return at < len(cells) && !notPrivate.MatchString(cells[at])
 }
 
 // beginsWithEmptyCell tells a row that begins with a semicolon from a comment, by where its key is.
@@ -119,8 +127,8 @@ func (t *table) beginsWithEmptyCell(line string) (bool, error) {
 			}
 		}
 	case t.delimiter != 0, strings.HasPrefix(line, "; "), !slices.ContainsFunc(cells, isKey):
-	case t.width > 0:
-		return len(cells) == t.width, nil
+	case t.lastRow != nil:
+		return len(cells) == len(t.lastRow) && slices.IndexFunc(cells, isKey) == slices.IndexFunc(t.lastRow, isKey), nil
 	case !t.begun && strings.Contains(strings.Trim(line, ";"), ";"):
 		return false, fmt.Errorf(`%w: the line may be a comment, or a row with an empty first cell; begin a comment `+
 			`with #, or give the key's column the heading "hash"`, lanternway.ErrInvalid)

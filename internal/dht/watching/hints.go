@@ -136,8 +136,15 @@ func (w *watch) weighHints() {
 		w.onCredit = false
 		w.waste.Spend(w.env.Now(), -wasteGap)
 	}
+	// An owner's absence bears out only a hint that came before the lookup. A later one may tell of its return.
+	gone := map[record.Version]bool{}
 	for _, h := range w.hinters {
-		if w.knows(h.version) || (h.onPage && !w.shows(h.version.Owner)) {
+		if h.onPage && !h.pending && !w.shows(h.version.Owner) {
+			gone[h.version] = true
+		}
+	}
+	for _, h := range w.hinters {
+		if w.knows(h.version) || gone[h.version] {
 			h.pending, h.vain = false, 0
 		}
 	}

@@ -21,25 +21,30 @@ type page struct {
 	live, dead versions
 	// upTo is the rank up to which the page has every live owner. It is 0 for a first page with no room for all.
 	upTo uint64
-	// expires is when the first of its records does.
+	// expires is when the first of its records does, or an offer in one of them.
 	expires time.Time
 	// failed says that the lookup did not settle, so nothing is known.
 	failed bool
-	// unprovable says that no holder's word can confirm the page, so it takes a lookup in place of a probe.
+	// unprovable says that no holder's word can confirm the page, so it is polled too.
 	unprovable bool
 }
 
-func pageOf(from query.Cursor, round int, a query.Answer) *page {
+func pageOf(from query.Cursor, round int, a query.Answer, now time.Time) *page {
 	p := &page{
 		Page:  wire.Page{Limit: wire.MaxLimit, Salt: from.Salt, After: from.After},
 		round: round, upTo: math.MaxUint64,
 		failed:     a.Err != nil && !errors.Is(a.Err, query.ErrNotFound),
-		unprovable: a.Attacked, // A probe would ask only the attacker.
+		unprovable: a.Attacked || a.Unsure,
 	}
 	for _, r := range a.Records {
 		p.live = append(p.live, r.Version())
 		if p.expires.IsZero() || r.Expires().Before(p.expires) {
 			p.expires = r.Expires()
+		}
+		for _, c := range r.Claims() {
+			if c.Until.After(now) && c.Until.Before(p.expires) {
+				p.expires = c.Until
+			}
 		}
 	}
 	for _, r := range a.Dead[:min(len(a.Dead), wire.MaxLimit)] { // Liars can sign any number.

@@ -23,15 +23,17 @@ const (
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
 	// draws is how many a page gets in one probe. With a fifth of the holders lying, all have a liar one time in 20.
 	draws = 3
-	// drawCost is about the bytes of one draw. A lookup in a probe's place is charged as that, so that it holds up
-	// no other watch.
-	drawCost = 1500
+	// A poll is a lookup for a page that holders cannot confirm. It costs about pollCost bytes, and polls take only
+	// what probes leave of wholeBudget, so they hold up none.
+	pollCost, wholeBudget = 25_000, 850
 )
 
 type probes struct {
 	probeDue timer.Timer
 	// gap is the time before the next probe, or 0 before the first lookup.
 	gap time.Duration
+	// spent has the verdicts that have caused a lookup since the pages last changed or were confirmed.
+	spent [disputed + 1]bool
 }
 
 // A verdict is what a holder says of a page. That of a draw is the highest of its holders'.
@@ -39,6 +41,8 @@ type verdict uint8
 
 const (
 	unknown verdict = iota
+	// tentative is from a holder who agrees, and is not sure that it has all.
+	tentative
 	confirmed
 	disputed
 )
@@ -61,6 +65,7 @@ func (w *watch) queueProbe() {
 // charge takes bytes from the budget.
 func (ws *Watcher) charge(bytes int) {
 	ws.budget.Spend(ws.env.Now(), time.Duration(bytes)*time.Second/budget)
+	ws.whole.Spend(ws.env.Now(), time.Duration(bytes)*time.Second/wholeBudget)
 }
 
 // probeInTurn probes the watch that has waited longest, as soon as the budget allows.
@@ -84,56 +89,70 @@ func (ws *Watcher) probeInTurn() {
 func (w *watch) probe() {
 	w.forgetUnread()
 	for _, p := range slices.Clone(w.pages) {
-		w.check(p, draws)
+		w.check(p, draws, unknown)
 	}
 }
 
-// check has the callers look again unless one of so many draws confirms p.
-func (w *watch) check(p *page, left int) {
+// check has the callers look again unless one of so many draws confirms p. worst is the verdict of those before.
+func (w *watch) check(p *page, left int, worst verdict) {
 	switch {
 	case !w.isShown(p) || !slices.Contains(w.pages, p):
-	case left == 0 || !w.canConfirm(p):
-		w.charge(drawCost)
+	case p.failed:
+		w.tellCallers()
+	case left == 0 && w.spent[worst]:
+		w.poll(p)
+	case left == 0:
+		w.spent[worst] = true
 		w.tellCallers()
 	default:
-		w.draw(func(holders []wire.Contact) {
+		w.draw(func(holders []wire.Contact, few bool) {
 			w.askAll(holders, p, func(v verdict) {
-				if v != confirmed {
-					w.check(p, left-1)
+				switch {
+				case v == unknown || v == disputed:
+					w.check(p, left-1, max(worst, v))
+				case v == tentative || few || p.unprovable:
+					w.poll(p)
+				default:
+					clear(w.spent[:])
 				}
 			})
 		})
 	}
 }
 
-func (w *watch) canConfirm(p *page) bool {
-	point := w.key.Point(w.env.Network, 0)
-	canDraw := w.members.Knows(point) || len(w.table.Route(point).Listers) > 0
-	return canDraw && !p.failed && !p.unprovable
+func (w *watch) poll(p *page) {
+	if w.isShown(p) && w.whole.Owed(w.env.Now()) < probeGap/4 { // The probe itself has just been charged.
+		w.whole.Spend(w.env.Now(), pollCost*time.Second/wholeBudget)
+		w.tellCallers()
+	}
 }
 
 // draw takes holders from our own list, or else has one lister draw them. It calls drawn once, perhaps with none.
-func (w *watch) draw(drawn func([]wire.Contact)) {
+// few says that most are silent, so these may be only those on our side of a partition.
+func (w *watch) draw(drawn func(holders []wire.Contact, few bool)) {
 	point := w.key.Point(w.env.Network, 0)
 	if w.members.Knows(point) {
-		drawn(env.Draw(w.env.Rand, w.listedHolders(point), wire.SampleSize))
+		holders, silent := w.listedHolders(point)
+		drawn(env.Draw(w.env.Rand, holders, wire.SampleSize), silent > len(holders))
 		return
 	}
-	for _, lister := range env.Draw(w.env.Rand, w.table.Route(point).Listers, 1) {
+	listers := w.table.Route(point).Listers
+	if len(listers) == 0 {
+		drawn(nil, true)
+	}
+	for _, lister := range env.Draw(w.env.Rand, listers, 1) {
 		w.call(lister, &wire.Who{Position: point, Sample: true}, func(reply *wire.Packet) {
 			var holders []wire.Contact
 			if sample, ok := rpc.BodyOf[*wire.Sampled](reply); ok {
 				holders = slices.DeleteFunc(sample.Contacts, w.isNoHolder)
 			}
-			drawn(holders)
+			drawn(holders, false)
 		})
 	}
 }
 
-// listedHolders returns those that answer, or none if most do not. The few on our side of a partition would confirm the
-// page, and so would our own copy.
-func (w *watch) listedHolders(point keyspace.Point) (holders []wire.Contact) {
-	silent := 0
+// listedHolders returns those that answer. Our own copy would confirm the page even if we were cut off.
+func (w *watch) listedHolders(point keyspace.Point) (holders []wire.Contact, silent int) {
 	for e := range w.members.Live(&w.members.Zone.Roster, point) {
 		switch c, ok := w.members.Contact(e); {
 		case !ok || c.Key == w.env.Self.Key:
@@ -146,10 +165,7 @@ func (w *watch) listedHolders(point keyspace.Point) (holders []wire.Contact) {
 			break
 		}
 	}
-	if silent > len(holders) {
-		return nil
-	}
-	return holders
+	return holders, silent
 }
 
 // isNoHolder reports whether only a lying lister would have named c.
@@ -181,7 +197,7 @@ func (w *watch) ask(holder wire.Contact, p *page, judged func(verdict)) {
 		case p.isLast() && a.More: // It has owners whom it does not name.
 			judged(disputed)
 		case len(missing) == 0:
-			judged(confirmed)
+			judged(assent(a))
 		case a.Whole:
 			judged(unknown)
 		default:
@@ -190,19 +206,27 @@ func (w *watch) ask(holder wire.Contact, p *page, judged func(verdict)) {
 	})
 }
 
+// assent is the verdict of a holder who has all of a page.
+func assent(a *wire.Answer) verdict {
+	if a.Unsure {
+		return tentative
+	}
+	return confirmed
+}
+
 // askAbout names the owners who are not on a holder's own page. They may have withdrawn, or only have no place there.
 // Such a question pays for a whole datagram, so it is not the first.
 func (w *watch) askAbout(holder wire.Contact, p *page, missing versions, judged func(verdict)) {
 	w.get(holder, p, &wire.Get{Have: missing}, judged, func(a *wire.Answer) {
 		if a.Lacks == 0 {
-			judged(confirmed)
+			judged(assent(a))
 		} else {
 			judged(unknown)
 		}
 	})
 }
 
-// get asks a holder, and calls sure with the answer if that can be relied on and does not dispute p, or else judged.
+// get asks a holder, and calls sure with the answer if that is a replica's and does not dispute p, or else judged.
 func (w *watch) get(holder wire.Contact, p *page, get *wire.Get, judged func(verdict), sure func(*wire.Answer)) {
 	get.Point = w.key.Point(w.env.Network, 0)
 	w.call(holder, get, func(reply *wire.Packet) {
@@ -217,7 +241,7 @@ func (w *watch) get(holder wire.Contact, p *page, get *wire.Get, judged func(ver
 				w.takeHint(holder.Position, v)
 			}
 			judged(disputed)
-		case !a.Replica || a.Unsure:
+		case !a.Replica:
 			judged(unknown)
 		default:
 			sure(a)

@@ -43,8 +43,9 @@ type Watcher struct {
 	byID  map[uint32]*watch
 	// unprobed are the watches whose probes are due, and wait for the budget.
 	unprobed []*watch
-	budget   timer.Bucket
-	nextTurn timer.Timer
+	// budget is spent by probes, and whole by polls too.
+	budget, whole timer.Bucket
+	nextTurn      timer.Timer
 	// waste limits the lookups that false hints cause.
 	waste timer.Bucket
 }
@@ -134,7 +135,7 @@ func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	from, round := q.From, w.round
 	return func(a query.Answer) {
 		if !w.ended() {
-			w.looked(pageOf(from, round, a))
+			w.looked(pageOf(from, round, a, w.env.Now()))
 		}
 	}
 }
@@ -179,6 +180,7 @@ func (w *watch) looked(p *page) {
 	w.lookingUntil = time.Time{}
 	if !p.failed && !p.same(last) {
 		w.weighHints()
+		clear(w.spent[:])
 	}
 	w.schedule()
 	w.awaitExpiry()

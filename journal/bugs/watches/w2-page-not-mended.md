@@ -6,10 +6,10 @@
 
 **Cause.** Hints were judged by all that the watch had ever seen, and only by the first page. A probe looked only at what a holder listed, so an owner's absence said nothing. A lookup that failed started no probes.
 
-**Fix.** The watch keeps each page that its callers were given, and judges by those alone. A holder who does not list an owner is asked about it by name. A failed or refused lookup is a page that nothing confirms. A page that is short and has a cursor is tried again.
+**Fix.** The watch keeps each page that its callers were given, and judges by those alone. A holder who does not list an owner is asked about it by name. A failed or refused lookup is a page that nothing confirms.
 
 The four changes that simulated watchers missed in `pointers-100` were one watch's. Its node woke from a pause and refused 20 lookups at once as busy, the simulator's caller gave up, and the core did not know that any had failed.
 
 **Test.** `TestWatchesAgreeWithLookups`.
 
-**Cost.** A question by name pays for a whole datagram. It is needed only if a holder's page differs from the watcher's. A key that is under attack, or most of whose holders are silent, gets a lookup in place of each probe. A node with many such watches then spends more than 1 kB a second, since charging those lookups in full would hold up its other watches.
+**Cost.** A question by name pays for a whole datagram. It is needed only if a holder's page differs from the watcher's. Pages that cannot be confirmed are [polled within the budget](x-first-fix-of-watches.md).
