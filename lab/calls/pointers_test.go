@@ -139,17 +139,17 @@ func TestTheCheckerHoldsPointersToEachPromise(t *testing.T) {
 			a := showing(second)
 			a.Value = first.Value()
 			p.get(2, 120, a)
-		}, check.Violations{Forged: 1}},
+		}, check.Violations{Forged: 1, Denied: 1}},
 		"a value changed under the signature": {func(p *play, _, second record.Record) {
 			changed, _ := record.Parse(string(bytes.Replace([]byte(second.Signed()), []byte("set"), []byte("bet"), 1)))
 			p.get(2, 120, showing(changed))
-		}, check.Violations{Forged: 1}},
+		}, check.Violations{Forged: 1, Denied: 1}},
 		"the pointer of another label": {func(p *play, _, second record.Record) {
 			p.get(2, 120, showing(p.sign(record.PointerOf(second.Owner(), "other"), 115, second.Value())))
-		}, check.Violations{Forged: 1}},
+		}, check.Violations{Forged: 1, Denied: 1}},
 		"a value that nobody set": {func(p *play, _, second record.Record) {
 			p.get(2, 120, showing(p.sign(p.key(), 115, second.Value()[:5])))
-		}, check.Violations{Forged: 1}},
+		}, check.Violations{Forged: 1, Denied: 1}},
 		"a value after its lifetime": {func(p *play, _, second record.Record) {
 			p.get(2, 1100, showing(second))
 		}, check.Violations{Expired: 1}},
@@ -166,7 +166,7 @@ func TestTheCheckerHoldsPointersToEachPromise(t *testing.T) {
 			for n := range plan.PeerID(7) {
 				p.get(2+n, 200+10*int(n), Answer{Outcome: history.NotFound})
 			}
-		}, check.Violations{Lost: 1}},
+		}, check.Violations{Lost: 1, Denied: 7}},
 		"saved with seven receipts": {func(p *play, _, _ record.Record) {
 			p.acknowledge(200, p.sign(p.key(), 200, p.valueAt(200)), 7)
 		}, check.Violations{FalseSaved: 1}},
