@@ -34,6 +34,8 @@ type machine struct {
 
 	lock sync.Mutex
 	all  links
+	// gateways has the indexes of the links with a route by a gateway.
+	gateways []int
 	// way and way6 are the interfaces of the default routes, and usersWay that of the programs' user if it differs.
 	way, way6, usersWay string
 	selective           bool
@@ -60,6 +62,7 @@ func story(t *testing.T, tell func(*machine)) {
 		for i, l := range [][2]string{{"eth0", "192.168.1.2"}, {"wlan0", "192.168.1.3"}, {"docker0", "172.17.0.1"}, {"tun0", "10.8.0.2"}} {
 			m.all = append(m.all, link{index: i + 1, name: l[0], ips: []netip.Addr{ip(l[1])}, running: true})
 		}
+		m.gateways = []int{1}
 		m.start()
 		defer func() { m.Close() }()
 		tell(m)
@@ -103,7 +106,7 @@ func (m *machine) links() (all links) {
 	if m.failure() == nil {
 		m.locked(func() { all = slices.Clone(m.all) })
 	}
-	all.markCarried([]int{1})
+	m.locked(func() { all.markCarried(m.gateways) })
 	return all
 }
 
@@ -229,10 +232,14 @@ func (m *machine) holdAtOnce(c Call) string {
 
 func at(public ...string) string { return fmt.Sprint(public) }
 
+func (m *machine) permit(id string) (got string) {
+	m.locked(func() { got = m.permits[id] })
+	return got
+}
+
 func (m *machine) expect(id, want string) {
 	m.t.Helper()
-	var got string
-	if m.locked(func() { got = m.permits[id] }); got != want {
+	if got := m.permit(id); got != want {
 		m.t.Fatalf("the permit is %s, want %s; the programs are %+v", got, want, m.Programs())
 	}
 }

@@ -13,3 +13,4 @@ A forged announce comes from the user's real client, which a stranger's torrent 
 **Cost.** None below the limit.
 
 **Test.** "too many connections" in `TestClients` of `interop`.
+`TestAHostIsFoundThoughOthersFillTheFirstPageUnderItsID` in `ipfs` is expected to fail, and shows another open part: `FindPeer` reads one page of the records under a peer ID, which other members can fill.
