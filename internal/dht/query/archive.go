@@ -37,10 +37,10 @@ func (m *Marks) makeRoom() {
 	m.erase(folded)
 }
 
-// FloorOver returns the entry of a floor for all owners, over an archive of so many folds whose latest mark was issued
-// at the given time. It is for a disk that may have lost floors, since the marks under those would not be asked for.
-func FloorOver(folds, issued uint64) disk.Entry {
-	return (&Marks{folds: folds}).entry(mark{floorKey(anyone), level{record.SeqOf(issued+1, 0), anyone, issued}})
+// FloorOver returns the entry of a floor for all owners, over an archive of so many folds that has no mark above top.
+// It is for a disk that may have lost floors, since the marks under those would not be asked for.
+func FloorOver(folds uint64, top disk.Mark) disk.Entry {
+	return (&Marks{folds: folds}).entry(mark{floorKey(anyone), level{top.Seq, anyone, top.Issued}})
 }
 
 // Floored reports whether judging any of records takes a Recall.

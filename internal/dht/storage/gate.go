@@ -40,7 +40,7 @@ func (s *Server) Defers(q *rpc.Inquiry) bool {
 		return false
 	}
 	s.env.Spend(time.Duration(len(copies)) * deferredTime)
-	s.With(points, func(err error) {
+	s.withSpares(points, copies, func(err error) {
 		if err != nil {
 			q.Refuse(wire.Busy)
 			return

@@ -44,6 +44,7 @@ type read struct {
 // A wait is a call of With that lacks some of its keys.
 type wait struct {
 	keys    []*cachedKey
+	spares  []wire.Store
 	lacking int
 	err     error
 	then    func(error)
@@ -64,7 +65,10 @@ func (s *Store) unread(point keyspace.Point) bool {
 
 // With calls then once the keys at some points are in memory, or with the reason why some are not. They stay there
 // until it returns. It calls it at once if they are there already, as all are in a store that has no vault.
-func (s *Server) With(points []keyspace.Point, then func(error)) {
+func (s *Server) With(points []keyspace.Point, then func(error)) { s.withSpares(points, nil, then) }
+
+// withSpares is With for a request that has brought copies. Those may take the place of ones that cannot be read.
+func (s *Server) withSpares(points []keyspace.Point, spares []wire.Store, then func(error)) {
 	if !slices.ContainsFunc(points, s.unread) {
 		then(nil)
 		return
@@ -75,7 +79,7 @@ func (s *Server) With(points []keyspace.Point, then func(error)) {
 		then(ErrUnread)
 		return
 	}
-	w, r := &wait{then: then}, new(read)
+	w, r := &wait{then: then, spares: spares}, new(read)
 	for _, point := range points {
 		unread := s.unread(point)
 		k := v.cache.open(point)
@@ -157,14 +161,9 @@ func (s *Server) Fetched(reading disk.Reading) {
 
 func (s *Server) endRead(r *read, reading disk.Reading) {
 	v := s.vault
-	failures := map[keyspace.Point]error{}
-	for _, i := range reading.Unread {
-		points := []keyspace.Point{r.places[i].Point}
-		failures[points[0]] = reading.Err
-		s.journal.ReadFailed(reading.Err, func(done func(error)) { s.With(points, done) })
-	}
+	failures := s.replaceUnread(r, reading)
 	for i, value := range reading.Values {
-		if failures[r.places[i].Point] == nil {
+		if _, unread := slices.BinarySearch(reading.Unread, i); !unread && failures[r.places[i].Point] == nil {
 			s.takeValue(r.places[i], value)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -338,6 +339,58 @@ func TestABadSectorCostsOnlyItsKeyAndIsReportedUntilItCanBeRead(t *testing.T) {
 	}
 	if !p.serves(bad) {
 		t.Error("the record is gone")
+	}
+}
+
+func TestAPullGetsPastABadSector(t *testing.T) {
+	p, first := library(100, 1), uint64(0)
+	for st := range p.vault.stubs.each(wire.Everything) {
+		first = cmp.Or(first, p.vault.address(st.at))
+	}
+	p.away, p.scratch = errors.New("input/output error"), first
+	v, pulled := p.view(), new(wire.Pulled)
+	v.Tried = v.Wanted(wire.Everything, nil, 1200)
+	p.With(v.Tried, func(error) { pulled, _ = v.Lacking(wire.Everything, nil, 1200) })
+	p.read()
+	if len(pulled.Copies) == 0 || !pulled.More {
+		t.Errorf("it gets %+v", pulled)
+	}
+}
+
+func TestOnlyASignedVersionThatIsAsNewTakesThePlaceOfOneInABadSector(t *testing.T) {
+	p := library(100, 1)
+	owner, key := p.net.Add(2), fresh(-1, 0).Record.Key()
+	owner.Env.Network = network.ID{}
+	point, held := key.Point(network.ID{}, 0), owner.Sign(key, time.Minute)
+	signs := func(r record.Record) (signed bool) {
+		m := &wire.Store{Record: r}
+		p.withSpares([]keyspace.Point{point}, []wire.Store{*m}, func(error) {
+			_, err := p.Hold(m, point, owner.Contact)
+			signed = err == nil
+		})
+		p.settle()
+		p.answer(fresh(0, 0).Point) // That takes the key's place in memory.
+		p.settle()
+		return signed
+	}
+	if !signs(held) {
+		t.Fatal("the record is not taken")
+	}
+	place := wire.Place{Point: point, Owner: held.Version().Owner}
+	p.away, p.scratch = errors.New("input/output error"), p.vault.address(p.vault.stubs.find(place).at)
+	newer, used := owner.Sign(key, 0), p.ledger.used
+	owner.Env.Network = network.ID{1}
+	if signs(owner.Sign(key, 0)) {
+		t.Error("a record with a wrong signature is taken")
+	}
+	owner.Env.Network = network.ID{}
+	if signs(owner.Sign(key, 2*time.Minute)) || !signs(newer) {
+		t.Error("an older version is taken, or a newer one is not")
+	}
+	p.net.Advance(time.Minute)
+	p.settle()
+	if !p.serves(Copy{Record: newer, Point: point}) || p.journal.ReadErr() != nil || p.ledger.used != used {
+		t.Errorf("it does not serve the update, reports %v, or has miscounted", p.journal.ReadErr())
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // A View is what a store holds of the keys that its peer shares with one
 // neighbour. Both ends build the same view, and it is equal when they agree.
 type View struct {
+	// Tried are keys that have just been read, if they could be. Lacking passes over those that could not.
+	Tried []keyspace.Point
+
 	Store        *Store
 	Ours, Theirs keyspace.Ball
 	// Clock is the asker's. Copies that are over by it are left out, so that
@@ -61,6 +64,7 @@ func (v View) Stretch(span wire.Span) (sum uint64) {
 // It also reports whether have lists any that this end lacks. It stops at a key that has not been read: see Wanted.
 func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pulled, behind bool) {
 	batch, matched := wire.Packer{Room: room - wire.EmptyPulledSize}, 0
+	passedOver := false
 	for b := range v.copies(span) {
 		if v.listed(have, b) {
 			matched++
@@ -70,12 +74,16 @@ func (v View) Lacking(span wire.Span, have []uint32, room int) (pulled *wire.Pul
 			continue
 		}
 		c := v.Store.find(b.Place())
+		if c == nil && slices.Contains(v.Tried, b.Point) {
+			passedOver = true
+			continue
+		}
 		added := c != nil && batch.Add(wire.Store{Record: c.Record, Home: c.Home})
 		if !added {
 			return &wire.Pulled{More: true, Copies: batch.Copies}, false
 		}
 	}
-	return &wire.Pulled{Copies: batch.Copies}, matched < len(have)
+	return &wire.Pulled{More: passedOver, Copies: batch.Copies}, matched < len(have)
 }
 
 // Wanted returns the points of the keys that Lacking needs to have been read.

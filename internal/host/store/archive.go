@@ -12,13 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -89,11 +87,22 @@ func (s *Store) coverArchive(keep func(dht.Entry)) error {
 	if isLost(err) {
 		return nil
 	}
-	if err == nil {
-		keep(query.FloorOver(a.folds, record.Millis(time.Now().Add(network.Skew))))
-		a.close()
+	if err != nil {
+		return err
 	}
-	return err
+	defer a.close()
+	var top disk.Mark
+	for n := range uint64(1) << a.bits {
+		p, err := a.readOr(n, 0)
+		if err != nil {
+			return err
+		}
+		for _, m := range append(p.marks, disk.Mark{Issued: p.floor}) {
+			top.Seq, top.Issued = max(top.Seq, m.Seq), max(top.Issued, m.Issued)
+		}
+	}
+	keep(query.FloorOver(a.folds, top))
+	return nil
 }
 
 // isLost reports whether an error shows that the archive or a page is gone or wrong. Any other shows nothing.

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/timer"
 )
 
 const foldSize = 5000
@@ -135,13 +134,13 @@ func TestAFoldThatCannotBeArchivedFailsAndLosesNothing(t *testing.T) {
 func TestTheArchiveIsStillAskedAfterASalvageHasLostItsFloors(t *testing.T) {
 	dir, net := t.TempDir(), rpctest.New(1)
 	s := open(t, dir, nil)
-	check(t, s.Write(foldOf(1)))
+	fold := disk.Fold{Number: 1, Marks: []disk.Mark{{Key: 1, Seq: record.SeqAt(net.Now()), Issued: record.Millis(net.Now())}}}
+	check(t, s.Write([]dht.Entry{fold.Entry()}))
 	check(t, s.Close())
 	check(t, os.Rename(s.path, s.path+damagedSuffix))
 	s, entries := reopened(t, dir)
 
 	var writes []dht.Entry
-	net.Clock = timer.NewClock(time.Now())
 	reader := net.Add(1).Env
 	journal := disk.NewJournal(reader, &writes)
 	marks := query.NewMarks(reader, journal)
@@ -158,5 +157,9 @@ func TestTheArchiveIsStillAskedAfterASalvageHasLostItsFloors(t *testing.T) {
 	journal.Synced(len(writes))
 	if len(marks.Returnable(unseen)) != 1 {
 		t.Error("a record that was never seen is hidden")
+	}
+	net.Advance(time.Second)
+	if marks.Floored([]record.Record{net.Add(3).Sign(unseen[0].Key(), 0)}) {
+		t.Error("a record that is later than all in the archive depends on it")
 	}
 }

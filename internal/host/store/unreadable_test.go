@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // A scratchedSystem cannot read one byte of the files whose paths begin with prefix, unless that is empty.
@@ -68,6 +69,17 @@ func TestASegmentThatCannotBeReadLosesNothingUntilItsOperatorSaysSo(t *testing.T
 			t.Errorf("after the salvage it has %d entries (%v)", kept, err)
 		}
 	}
+}
+
+func TestAStartSurvivesABadSectorInTheVault(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, nil)
+	check(t, errors.Join(s.Write(inSegment(0, 200)), s.Close()))
+	s, err := OpenOn(&scratchedSystem{prefix: s.vault.dir, at: 5 * sector}, dir)
+	check(t, err)
+	err = s.Read(func(dht.Entry) {})
+	check(t, s.Close())
+	knownbug.Shows(t, "U7", errors.Is(err, syscall.EIO), "the start fails until the operator has renamed the file")
 }
 
 func TestAnArchiveThatCannotBeReadSaysSoAndLosesNoMark(t *testing.T) {

@@ -12,6 +12,6 @@
 
 **Fix.** The guess is gone. A read that fails refuses the requests for that key alone, and is tried again every 2 s. The status reports it until it succeeds. A read that hangs for 8 s counts as failed. The same holds for `marks`. A start that cannot read a file of `held` fails, and says how to have that file salvaged, as for `store`. A new log takes the old one's place only after the writes to `held` and `marks`.
 
-**Cost.** A sector that is really bad now takes the operator's word. Until then its dozen keys are refused at this holder, neighbours cannot pull the copies next to them from it, and the node does not start again. A bad sector in `marks` stops the node's writes at the next fold, until the file is deleted.
+**Cost.** The keys in a sector that is really bad are refused at this holder until they are renewed, and the next start takes the operator's word: see [U7](u7-bad-sector-in-held.md). A bad sector in `marks` stops the node's writes at the next fold, until the file is deleted.
 
 **Tests.** `TestAHolderKeepsAllThatItSignsForWhicheverDiskCallFails` in `internal/driver`, the three tests of `unreadable_test.go` in `internal/host/store`, `TestABadSectorCostsOnlyItsKeyAndIsReportedUntilItCanBeRead` in `storage`, and `TestAnArchiveThatCannotBeReadFailsItsLookupsAndIsReportedUntilItCan` in `query`.

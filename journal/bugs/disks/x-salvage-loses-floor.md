@@ -6,7 +6,7 @@
 
 **Cause.** The archive is asked only for records that lie under a floor, and one entry of the log is the floor for all of an owner's marks.
 
-**Fix.** If there is an archive, a salvage adds a floor for all owners, as of its own time.
+**Fix.** If there is an archive, a salvage adds a floor for all owners, at the archive's highest mark. My first version dated it a clock's error after the salvage. A tester showed that this hid records from after the salvage, if `marks` was then lost too.
 
 **Cost.** Until that floor expires, the first lookup of each earlier record takes one read of the archive.
 
