@@ -116,10 +116,14 @@ func (h *history) chooseActs(seed uint64) []func() {
 		h.provideOnce, h.provideInList, h.withdraw, h.announce, h.wait, h.skipDays, h.restart, h.failOnce, h.speakOffline,
 	}
 	switch seed % 8 {
-	case 0, 1:
+	case 0:
+		return []func(){h.provide, h.provide, h.provideInList, h.restartLater}
+	case 1:
 		return []func(){h.provide, h.skipDays, h.restart}
 	case 2:
 		return []func(){h.provideOnce, h.announce}
+	case 3:
+		return []func(){h.provide, h.failOnce}
 	default:
 		return append(env.Draw(h.dice, all, 3), h.provide)
 	}
@@ -172,6 +176,12 @@ func (h *history) skipDays() {
 	if !h.user.renewed() {
 		h.backups = nil // No holder need remember what has ended their offers.
 	}
+}
+
+func (h *history) restartLater() {
+	h.owner.kill()
+	h.wait()
+	h.restart()
 }
 
 func (h *history) restart() {
