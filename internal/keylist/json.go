@@ -86,6 +86,8 @@ func readJSON(r io.Reader, yield func(Entry) bool) error {
 type jsonList struct {
 	*json.Decoder
 	err error
+	// lists counts those that are open, within the innermost object.
+	lists int
 }
 
 func (j *jsonList) more() bool { return j.err == nil && j.More() }
@@ -146,7 +148,7 @@ func (j *jsonList) valueIfAny(emit func(Entry), depth int) bool {
 	switch text, isText := token.(string); {
 	case token == nil, token == "":
 		return false
-	case isText && keyHeading.MatchString(text):
+	case isText && j.lists > 1 && keyHeading.MatchString(text):
 		// Its rows may mark some torrents as private, so their hashes must not be picked out.
 		j.note(errors.New(`it is a table of lists; ask for the format "objects"`))
 	case isText:
@@ -201,13 +203,16 @@ func (j *jsonList) container(first json.Token, emit func(Entry), depth int) bool
 	if j.isTooDeep(depth) {
 		return false
 	}
+	defer func(open int) { j.lists = open }(j.lists)
 	switch first {
 	case json.Delim('['):
+		j.lists++
 		for j.more() {
 			j.value(emit, depth+1)
 		}
 		j.next()
 	case json.Delim('{'):
+		j.lists = 0
 		j.object(emit, depth+1)
 	default:
 		return false

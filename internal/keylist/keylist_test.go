@@ -104,6 +104,8 @@ var lists = map[string]string{
 	"hash,private,name\nONE,no,Me, myself\nTWO,yes,Oh, no\n":       "ONE | private TWO",
 	"magnet:?xt=urn:btih:HASH&dn=a<magnet:?xt=urn:btih:HASH&dn=a>": "HASH a",
 
+	"hash,private\nONE,None\nTWO,null\n": "ONE | TWO",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 
@@ -154,6 +156,7 @@ func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 		";ONE;one\nA;TWO;two":                                     "may be a comment",
 		`["ONE",` + strings.Repeat("[", 1000):                     "deep",
 		"magnet:?xt=urn:btih:HASH&dn=film ONE":                    "several",
+		`["hash", {"checksum": "sha256"}, "HASH"]`:                spell("| HASH"),
 		"a\x00b\x00":                                              "UTF-16",
 		`{"owner": "ONE"}`:                                        "neither a key",
 		`["ONE", `:                                                "JSON",

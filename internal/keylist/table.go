@@ -33,7 +33,7 @@ var (
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
 	// A torrent is private if a cell under privateHeading says anything but no.
 	privateHeading = regexp.MustCompile(`(?i)^(is[ _-]?)?private$`)
-	notPrivate     = regexp.MustCompile(`(?i)^(|-|0|no?|non|nein|nee|false|falsch|faux|falso|public|n/a)$`)
+	notPrivate     = regexp.MustCompile(`(?i)^(|-|0|no?|none?|null|nein|nee|false|falsch|faux|falso|public|n/a)$`)
 	// totalWord begins the first cell of a row of totals that is not empty.
 	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
 	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.

@@ -130,8 +130,8 @@ func (w *watch) putHintsToTest() {
 	}
 }
 
-// weighHints clears the hinters whom a changed page has borne out.
-func (w *watch) weighHints() {
+// weighHints clears the hinters whom a changed page has borne out, and reports whether there were any.
+func (w *watch) weighHints() (foretold bool) {
 	if w.onCredit {
 		w.onCredit = false
 		w.waste.Spend(w.env.Now(), -wasteGap)
@@ -145,7 +145,9 @@ func (w *watch) weighHints() {
 	}
 	for _, h := range w.hinters {
 		if w.knows(h.version) || gone[h.version] {
+			foretold = foretold || h.pending || h.vain > 0
 			h.pending, h.vain = false, 0
 		}
 	}
+	return foretold
 }

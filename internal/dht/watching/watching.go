@@ -178,29 +178,34 @@ func (w *watch) looked(p *page) {
 	}
 	w.pages = append(slices.DeleteFunc(w.pages, func(had *page) bool { return had == last }), p)
 	w.lookingUntil = time.Time{}
+	foretold := false
 	if !p.failed && !p.same(last) {
-		w.weighHints()
+		foretold = w.weighHints()
 		clear(w.spent[:])
 	}
 	w.schedule()
 	w.awaitExpiry()
 	w.startProbes()
 	if w.isShown(last) && len(w.callers) > 1 {
-		w.reconcile(last, p)
+		w.reconcile(last, p, foretold)
 	}
 }
 
 // reconcile is for a page that takes the place of one which another caller may still show. If they differ, all look
-// again. That is done at once only once in a row, since the pages of a large key may differ at every lookup.
-func (w *watch) reconcile(last, p *page) {
+// again. But the full pages of a large key may differ at every lookup. So unless a hint has foretold the difference,
+// those cause that only once in a row.
+func (w *watch) reconcile(last, p *page, foretold bool) {
+	byChance := !foretold && !p.isLast() && !last.isLast()
+	tooOften := w.pace.Owed(w.env.Now()) > burst*steadyGap
 	switch {
 	case p.same(last):
 		p.unprovable = p.unprovable || last.unprovable
-	case w.reconciling:
+	case w.reconciling && (byChance || tooOften):
 		p.unprovable = true
 	default:
 		w.tellCallers()
 		w.reconciling = true
+		w.pace.Spend(w.env.Now(), steadyGap)
 	}
 }
 
