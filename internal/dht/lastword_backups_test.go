@@ -4,6 +4,7 @@ package dht
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -310,4 +311,28 @@ func TestAListThatIsGivenAgainAfterALostDiskIsSoonSavedWithItsProgramsWords(t *t
 			t.Fatalf("readers get the ports %v", got)
 		}
 	}
+}
+
+func TestAFailedCallForOnceAtTheLastOfAFewMembersLeavesALaterUpdate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	s, others := stage{w, w.nodes[0], w.addBehindNAT()}, w.nodes[1:3]
+	s.owner.offerUnsaved(offerAt(0, elsewhere, 1), ErrFewHolders)
+	backup := s.owner.backup()
+	s.owner.offerUnsaved(offerAt(0, elsewhere, 2), ErrFewHolders)
+	s.run(time.Second)
+	kill(others)
+	s.owner.restartOn(backup)
+	s.run(30 * time.Second)
+	call := s.owner.Publish(s.now, forOnce(offerAt(0, elsewhere, 3)))
+	for s.owner.drain(); len(s.owner.results[call]) == 0; s.run(time.Second) {
+		s.reader.find(content(1))
+	}
+	if err := s.owner.results[call][0].Err; err == nil || errors.Is(err, ErrFewHolders) {
+		t.Fatalf("the call has ended with %v", err)
+	}
+	for _, n := range others {
+		n.start()
+	}
+	s.settles(3*time.Minute, 2)
 }

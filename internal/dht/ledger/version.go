@@ -93,11 +93,21 @@ func (r *Row) needsAnother(s Setting) bool {
 	if ips == (record.IPs{}) {
 		ips = v.IPs() // The owner has just started, and is most likely where it was.
 	}
-	addresses := ips.FillAll(r.Claims(s))
+	claims := r.Claims(s)
+	addresses := ips.FillAll(claims)
 	if v.Withdrawn() {
 		return len(addresses) > 0 || s.IPs == record.IPs{}
 	}
-	return !v.Edits().Cover(r.edits()) || !sameAddresses(addresses, v.Addresses())
+	return !v.Edits().Cover(r.edits()) || !sameAddresses(addresses, v.Addresses()) || endsEarly(v, claims)
+}
+
+// endsEarly reports whether readers would leave out a lease of v's while that is live, although it has been put off.
+func endsEarly(v record.Record, claims []record.Claim) bool {
+	return len(claims) > 1 && slices.ContainsFunc(v.Claims(), func(signed record.Claim) bool {
+		putOff := func(c record.Claim) bool { return c.Writer == signed.Writer && c.Until.After(signed.Until) }
+		isLease := signed.Writer > record.User && !signed.Ended()
+		return isLease && signed.Until.Before(v.Expires()) && slices.ContainsFunc(claims, putOff)
+	})
 }
 
 // OnlyRepeats reports whether the user has said again what the version says, which will stay live for a while yet.

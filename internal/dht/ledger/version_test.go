@@ -18,14 +18,7 @@ func TestALeaseThatDoesNotFitCallsForNoRenewal(t *testing.T) {
 	}
 	say(record.User, time.Hour, long(1), long(2), long(3))
 	say(record.Router, 24*time.Hour, long(5))
-	d := row.Draft(upgrade, then)
-	d.Key.Kind = record.Provider
-	version, err := d.Sign(network.ID{}, keys)
-	if err != nil {
-		t.Fatal(err)
-	}
-	row.Sign(version, upgrade)
-	row.Reach(version, Saved, upgrade)
+	version := save(t, &row)
 	if task, _ := row.Due(upgrade, 0); task != Nothing {
 		t.Errorf("a version that has just been saved has task %d", task)
 	}
@@ -34,4 +27,33 @@ func TestALeaseThatDoesNotFitCallsForNoRenewal(t *testing.T) {
 	if task, _ := row.Due(later, 0); task != Replace {
 		t.Errorf("once the lease fits, the row has task %d", task)
 	}
+}
+
+func TestALeaseThatIsPutOffIsSignedAgainThoughItsRecordOutlastsIt(t *testing.T) {
+	var row Row
+	date := Date{Time: upgrade.Now, Agreed: true}
+	lease := Offer{Addresses: [][]byte{blank}, Lifetime: time.Hour, Until: upgrade.Now.Add(time.Hour).UnixMilli()}
+	row.Say(record.User, []Offer{{Lifetime: 24 * time.Hour, Renew: true}}, date)
+	row.Say(record.Tracker, []Offer{lease}, date)
+	save(t, &row)
+	row.Sleep(2 * time.Hour)
+	if task, _ := row.Due(upgrade, 0); task < Renew {
+		t.Errorf("after a sleep the row has task %d", task)
+	}
+	save(t, &row)
+	if task, _ := row.Due(upgrade, 0); task != Nothing {
+		t.Errorf("after the next version it has task %d", task)
+	}
+}
+
+func save(t *testing.T, row *Row) record.Record {
+	d := row.Draft(upgrade, then)
+	d.Key.Kind = record.Provider
+	version, err := d.Sign(network.ID{}, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	row.Sign(version, upgrade)
+	row.Reach(version, Saved, upgrade)
+	return version
 }

@@ -147,6 +147,9 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 	linked := q.answered > 0 || q.linked || (settled && asked == 0)
 	// Among few members it is usual that the others are off, and readers then ask the peer itself.
 	if asked < record.Quorum-1 && q.p.Lists(q.entry.point) && q.lookup.Size() < record.Quorum {
+		if q.isOnce() && q.answered == 0 && asked > 0 {
+			return false, true // The call would fail, and have the row's word said above any that the others hold.
+		}
 		return linked && (q.answered >= witnesses || !q.catchingUp), true
 	}
 	// The later word may be beyond a partition. But silent IDs cost little, and must not stop what could be saved.

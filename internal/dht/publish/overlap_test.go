@@ -62,3 +62,16 @@ func TestAnOfferThatIsWithdrawnWhileItWaitsIsNeverSigned(t *testing.T) {
 		t.Errorf("the offer has ended with %v, and the withdrawal with %v", outcomes[0].Err, outcomes[1].Err)
 	}
 }
+
+func TestAnOfferKeepsItsRowThoughTheCallBeforeItFailsAsItComes(t *testing.T) {
+	s, unfillable := newScene(), offering()
+	unfillable.Renew, unfillable.Addresses = false, [][]byte{append([]byte{0x29}, make([]byte, 16)...)}
+	s.online = s.Now().Add(-time.Hour)
+	outcomes := s.overlapping(1, unfillable, offering())
+	if !errors.Is(outcomes[0].Err, ErrNoAddress) || outcomes[1].Err != nil {
+		t.Fatalf("the calls have ended with %v and %v", outcomes[0].Err, outcomes[1].Err)
+	}
+	if o, _ := s.Owns(offering().Key); !o.Saved {
+		t.Error("the saved offer is not in the ledger")
+	}
+}

@@ -165,7 +165,9 @@ func (p *Publisher) Publish(job *rpc.Job, in Intent, done func(Outcome)) {
 		a.start(done) // It is said only as it is signed. See trial.
 		return
 	}
+	e.attempts++ // An earlier call may fail now, and the row must not be forgotten then.
 	a.letEarlierSign()
+	e.attempts--
 	p.say(e, in)
 	e.lastCall, a.word = a.call, e.Word(record.User)
 	before := e.written
