@@ -92,3 +92,13 @@ func TestALinkToADozenMembersWorksWhileFourAreOn(t *testing.T) {
 	w.run(6 * time.Hour)
 	w.invite(12, w.nodes[1:8])().expect(content(0), saved)
 }
+
+// It hears just what it would from five Sybils, if the sixth had been its only honest peer.
+func TestANewcomerWithoutACountWorksThoughOneOfSixBootstrapPeersLeftLongAgo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	w.nodes[9].save(renewed(0))
+	n := w.invite(0, append(w.nodes[1:6:6], w.add()))()
+	w.run(time.Minute)
+	knownbug.Shows(t, "S10", errors.Is(n.find(content(0)).Err, publish.ErrUnintroduced), "its lookups time out")
+}

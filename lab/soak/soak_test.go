@@ -53,6 +53,9 @@ func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report)
 
 // withoutKnownBugs returns r less the violations that its seed is expected to have.
 func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
+	if r.Scenario == "soak-1090203" && !*large {
+		knownbug.Shows(t, "X2", r.Lookups.TimedOut > r.Lookups.Count/20, "over a twentieth of the lookups timed out")
+	}
 	if *large || !slices.Contains(denying, r.Scenario) {
 		return &r
 	}
