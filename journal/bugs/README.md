@@ -4,10 +4,14 @@ Each page says how one bug showed, its cause, its fix and what that cost. Pages 
 says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists what is open now.
 
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
-their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end.
+their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) has the later ones.
 
 ## Keeping records
 
+- [U3: a member spoke before it had caught up](holders/u3-speaking-before-catching-up.md)
+- [U6: a small community's founder that has lost its store never says "not found" again](holders/u6-founder-doubts-for-good.md)
+- [Members who came back said "not found" while all of a record's holders slept](holders/x-returners-deny-sleepers-records.md)
+- [Members on empty disks served while the one holder was still filling them](holders/x-serving-while-the-holder-fills.md)
 - [K1: a holder stopped offering copies when its range shrank, before anyone had them](holders/k1-stranded-copies.md)
 - [K12: a full holder declined a longer update, and went on vouching for the version before it](holders/k12-declined-updates.md)
 - [K4: a node served before it had caught up](holders/k4-serving-before-catching-up.md)
@@ -38,6 +42,17 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Publishing
 
+- [S4: "saved" rested on liars alone](publishing/s4-saved-on-liars-alone.md)
+- [T1: a restored backup overwrote saved updates](publishing/t1-backup-undoes-updates.md)
+- [T2: an owner's number fell, and earlier readers could not find its record](publishing/t2-number-falls.md)
+- [T3: a PUT got 200, and what was saved was a withdrawal](publishing/t3-put-saves-withdrawal.md)
+- [T4: a call for once that had failed took effect](publishing/t4-failed-once-takes-effect.md)
+- [T5: a failed call for once took a pointer's readers back](publishing/t5-pointer-goes-back.md)
+- [T6: migration guessed wrongly what an offer was](publishing/t6-migration-guesses.md)
+- [T7: audits stalled before they had mended a library](publishing/t7-audits-stall.md)
+- [T9: three ways in which a restored owner still loses a word (open, with T10 and T11)](publishing/t9-restores-that-still-lose.md)
+- [X: a failed PUT for once could stand under one hash of a hybrid torrent](publishing/x-hybrid-once-half-made.md)
+- [X: an owner with only IPv6 never saved some keys](publishing/x-ipv6-owner-never-saves.md)
 - [P1: after a restore from a backup, a list was called saved and nothing was sent](publishing/p1-old-disk-trusted.md)
 - [P10: offers for once came back, or ended early](publishing/p10-offers-for-once.md)
 - [P11: liars kept publishes from being saved](publishing/p11-liars-block-saving.md)
@@ -100,6 +115,15 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Lookups
 
+- [Q1: long records had a reader take honest holders for liars](lookups/q1-long-records-frame-holders.md)
+- [Q2: holders who were not heard counted as having nothing](lookups/q2-silence-taken-for-absence.md)
+- [Q3: a timer ended a lookup with the liars' answer](lookups/q3-timers-ended-lookups.md)
+- [Q4: a bulk lookup left out live owners](lookups/q4-list-leaves-out-owners.md)
+- [Q7: one liar had readers send datagrams to loopback and the LAN](lookups/q7-source-at-private-address.md)
+- [The lab and the audit passed runs that denied saved records](lookups/x-checkers-pass-denials.md)
+- [X: a reader with only IPv6 got old versions, or nothing, from a community that has IPv4](lookups/x-client-of-the-other-ip-version.md)
+- [X: a light client finds nothing while half of a small community is off](lookups/x-light-client-while-half-are-off.md)
+- [X: after most members had left, IPFS peers and version 2 hashes could not be found](lookups/x-second-key-never-asked.md)
 - [K9: the last member stops serving when a new client comes](lookups/k9-last-member-and-a-new-client.md)
 - [K9: the last surviving signer was passed over](lookups/k9-last-survivor.md)
 - [K9: after a disaster, a newcomer took up to a minute to get its list](lookups/k9-newcomers-after-a-disaster.md)
@@ -129,6 +153,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Pages, crowds and caches
 
+- [Q5: liars overtook a new IPNS name, and readers then got its old value](pages/q5-new-name-is-overtaken.md)
+- [Q6: eight liars were given every spot check of a key](pages/q6-liars-take-spot-checks.md)
 - [K10: a key's first providers lost their places for good](pages/k10-seniors-lost.md)
 - [K11: providers whose copies came by repair got under half their share of pages](pages/k11-sources-after-repair.md)
 - [K2: a network that had shrunk took every key for attacked](pages/k2-shrunk-network.md)
@@ -152,6 +178,17 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Joining, links and addresses
 
+- [S1: newcomers counted each other towards the size in their link (partly fixed)](membership/s1-newcomers-count-each-other.md)
+- [S10: one bootstrap peer that left long ago stops a newcomer without a link (open)](membership/s10-stale-bootstrap-peer.md)
+- [S2: a newcomer without a count trusted whoever answered (partly fixed)](membership/s2-only-liars-answer.md)
+- [S3: twenty IDs around a key told a light client the network's size](membership/s3-light-client-believes-size.md)
+- [S5: a member with an open port called itself unreachable for half an hour](membership/s5-open-port-in-doubt.md)
+- [S6: liars got half of the places in links](membership/s6-sources-fill-invitations.md)
+- [S7: a moved founder invited to its old address, and its second machine can do nothing (partly fixed)](membership/s7-moved-founder.md)
+- [S9: a light client with only IPv6 times out where most members have only IPv4 (open)](membership/s9-ipv6-light-client.md)
+- [A founder in a VPN put its machine's own address in links](membership/x-link-shows-home-address.md)
+- [X: after a raise at short notice, the few who had taken it up could not look up](membership/x-raised-members-time-out.md)
+- [A link to a dozen members failed while four were on](membership/x-small-link-at-night.md)
 - [K5: a founder that lost its store served as a network of one](membership/k5-founder-without-its-store.md)
 - [K6: an announcement was dropped, and not repeated for 20 minutes](membership/k6-dropped-announcements.md)
 - [K7: after a raise at short notice, newcomers listed only each other](membership/k7-short-raise.md)
@@ -194,6 +231,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Who is online
 
+- [Q8: running owners were called offline, and a blocked owner hid the one who was online](presence/q8-running-owners-called-offline.md)
 - [N1: a running peer was called offline](presence/n1-running-peer-offline.md)
 - [A flood from forged addresses had a running node shown as offline](presence/x-flood-makes-peer-offline.md)
 - [In a partition, running owners are called offline (open)](presence/x-offline-across-a-partition.md)
@@ -202,6 +240,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Clocks
 
+- [S8: a node whose clock was refused passed every health check](clocks/s8-refused-clock-looks-healthy.md)
+- [T8: offers for once lost their lifetime to a slow clock or a partition](clocks/t8-once-shortened.md)
 - [K3: five minutes with a fast clock erased records and marks](clocks/k3-fast-clock.md)
 - [P6: a key that was tried with a fast clock could not be provided or withdrawn](clocks/p6-fast-clock-spoils-keys.md)
 - [A clock in doubt still ended Kubo's leases in two ways](clocks/x-carry-and-sleep-under-doubted-clock.md)
@@ -226,6 +266,10 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Overload and floods
 
+- [X: when 45% of the members survived, some lookups timed out at first](overload/x-survivors-time-out-at-first.md)
+- [X1: while peers answered late, records expired although their owners were renewing them](overload/x1-late-peers-lose-renewals.md)
+- [X2: a small network under an upload cap stayed jammed after an outage](overload/x2-survivors-stay-jammed.md)
+- [X3: a burst dropped withdrawals, and publishes waited a minute to fail](overload/x3-bursts-of-calls.md)
 - [N7: floods from forged or many addresses kept readers from being served](overload/n7-floods-and-victims.md)
 - [R12: Sybils kept a reader's window shut](overload/r12-liars-shrink-the-window.md)
 - [R13: real nodes under overload gave wrong answers, and still time out for a minute](overload/r13-overload-on-real-nodes.md)
@@ -243,6 +287,13 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Disks and logs
 
+- [U1: one second of read errors made a large holder drop its records, and delete their files](disks/u1-read-error-taken-for-loss.md)
+- [U2: after a failed sync and a restart, a holder signed for records that were not on its disk](disks/u2-failed-sync-and-restart.md)
+- [U4: a reader that had lost `marks` hid a record's renewals for good](disks/u4-lost-marks-hide-renewals.md)
+- [U5: a stuck disk held up a shutdown, and things that the node can do without stopped a start](disks/u5-starts-and-stops.md)
+- [U7: one bad sector in `held` blocked updates and copying, and stops the next start](disks/u7-bad-sector-in-held.md)
+- [Names that could not be read for a moment were trimmed away](disks/x-names-trimmed-after-read-error.md)
+- [A salvage that lost one floor gave up all of an owner's archived marks](disks/x-salvage-loses-floor.md)
 - [K8: one bad byte stopped a running node's writes for good](disks/k8-bad-block.md)
 - [N2: a node with a stalled disk failed every call and passed its health check](disks/n2-stalled-disk.md)
 - [N6: the earlier release called an upgraded folder corrupt](disks/n6-going-back.md)
@@ -261,6 +312,13 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## BitTorrent and IPFS programs
 
+- [X: an offer that had run out was still returned beside a lease](leases/x-ended-offer-rides-on-lease.md)
+- [X: a lease that did not fit had its record renewed without end](leases/x-unfitting-lease-renews-for-ever.md)
+- [Y1: a node's third IPFS program was never given to readers, and a fifth ended the first](leases/y1-later-programs-unseen.md)
+- [Y2: after `attach kubo` a download never resumed, and attaching and undoing lost the user's settings](leases/y2-attach-kubo.md)
+- [Y3: an older IPNS record replaced its renewal, and a refused name looked published](leases/y3-older-and-refused-names.md)
+- [Y4: a restart forgot acknowledged stops, and revived records that had run out](leases/y4-restart-forgets-and-revives.md)
+- [Y5: a large seeder could not be fetched from after its LAN address changed](leases/y5-introductions-to-old-address.md)
 - [G3: leases and calls by hand overwrote each other](leases/g3-claims.md)
 - [G4: a restart or a busy moment lost leases and stops](leases/g4-leases-on-disk.md)
 - [G6: Kubo lost saved records, or hung](leases/g6-kubo.md)
@@ -311,6 +369,21 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## VPNs and the local doors
 
+- [V1: the home's address was published when a VPN dropped](vpns-and-doors/v1-drop-publishes-home.md)
+- [V2: a confirmation held at other addresses and for other reasons, and `--undo` did nothing](vpns-and-doors/v2-confirmation-holds-too-widely.md)
+- [V3: a program that a firewall mark kept out of the VPN was published](vpns-and-doors/v3-mark-keeps-program-out.md)
+- [V4: a passing doubt withdrew saved records](vpns-and-doors/v4-passing-doubt-withdraws.md)
+- [V5: the API took any number of connections, and strangers can still use a forwarder or forge announces](vpns-and-doors/v5-strangers-at-the-doors.md)
+- [A container's confirmation went with its IP address](vpns-and-doors/x-confirmation-goes-by-ip.md)
+- [A service node publishes the IPNS name of a Kubo behind a forwarder](vpns-and-doors/x-forwarded-name.md)
+- [A BitTorrent client in a container inherits the confirmation of another that had its IP](vpns-and-doors/x-inherited-confirmation.md)
+- [Kubo's records had the home's IPv6 address inside a VPN, and dead ones outside](vpns-and-doors/x-kubo-names-homes-ipv6.md)
+- [A PPP VPN over a PPP line publishes the home when it drops](vpns-and-doors/x-ppp-over-ppp.md)
+- [A node that ran as a service took other programs' sockets for Kubo's](vpns-and-doors/x-service-takes-others-sockets.md)
+- [The first form of the three outcomes withdrew, refused or published in new ways](vpns-and-doors/x-three-outcomes-regressions.md)
+- [The upgrade withdraws records under `wg-quick`, and changes the status for an invalid name](vpns-and-doors/x-upgrade-changes-two-answers.md)
+- [A home address that Kubo has from its router is published inside a VPN](vpns-and-doors/x-upnp-in-vpn.md)
+- [Y7: a third of the downloads between two homes did not begin within 30 s](vpns-and-doors/y7-full-gauge-stops-the-vote.md)
 - [G1: a web page published and withdrew through the tracker's port](vpns-and-doors/g1-page-announces.md)
 - [G2: a stranger's link withdrew records, or filled the tracker](vpns-and-doors/g2-strangers-announces.md)
 - [G5: home addresses and private torrents were published](vpns-and-doors/g5-vpns-and-private-torrents.md)
@@ -339,6 +412,18 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Commands, the Go library and packages
 
+- [On a machine with only IPv6, `attach` cut qBittorrent off from the tracker](commands/x-attach-without-ipv4.md)
+- [X: `find` gave up on a node that was starting, or was still looking](commands/x-find-gives-up-early.md)
+- [X: the first fixes of lists and commands misread inputs that had been right](commands/x-first-fix-of-lists.md)
+- [The status told an early upgrader to go back, which could cost its offers](commands/x-too-new-advice.md)
+- [Y6: `attach` failed with ordinary settings of a client, or named the wrong cause](commands/y6-attach-fails.md)
+- [Z1: a stranger's file took a gigabyte, or a core for minutes](commands/z1-costly-inputs.md)
+- [Z2: the page withdrew items that the user had not chosen](commands/z2-page-withdraws-others.md)
+- [Z3: private torrents were told to the community](commands/z3-private-torrents.md)
+- [Z4: rows, names and output were dropped, mostly with exit code 0](commands/z4-dropped-in-silence.md)
+- [Z5: a URL or a pointer's value was changed and then saved](commands/z5-changed-and-saved.md)
+- [Z6: documented input was refused, an exit code was wrong, and the search minded case](commands/z6-refused-and-misjudged.md)
+- [Z7: the page said what was not so](commands/z7-page-says-what-is-not-so.md)
 - [G7: a hybrid's magnet link withdrew only half of it](commands/g7-hybrid-links.md)
 - [G9: lists and folders did less or more than they said](commands/g9-lists-and-commands.md)
 - [N8: a release's bytes depended on the umask](commands/n8-umask.md)

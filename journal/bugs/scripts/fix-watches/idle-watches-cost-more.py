@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""A node watches 100 keys that never change, and 13 of 24 members are switched off. In the control all stay on. It takes --watches=N, --off=N and --after=SECONDS."""
+import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, __import__("os").environ["LANTERNWAY_BUGS"] + "/calling")
+from common import *
+
+
+def main(net, control):
+    nodes = net.grow(24)
+    net.settle()
+    reader, owner = nodes[3], nodes[4]
+    keys = [key(i) for i in range(option("watches", 100))]
+    owner.batch(keys)
+    wait(lambda: owner.saved(keys) == len(keys), 200, "the keys to be saved", 2)
+    watches = [time.sleep(0.03) or Watch(reader, "/v1/providers/%s?watch=true" % k) for k in keys]
+    wait(lambda: all(owners(w.last()) for w in watches), 150, "the first pages")
+    for n in [] if control else nodes[24 - option("off", 13):]:
+        n.kill()
+    time.sleep(option("after", 60))
+    rules = ["ip %s %s counter" % (side, n.ip) for n in (reader, nodes[5]) for side in ("saddr", "daddr")]
+    nft("table ip count {\nchain out {\ntype filter hook output priority 0\nmeta l4proto != udp accept\n%s\n}\n}\n" % "\n".join(rules))
+    time.sleep(90)
+    text = subprocess.run("nft list table ip count".split(), text=True, capture_output=True).stdout
+    rates = [(int(b) - 28 * int(p)) / 90 for p, b in re.findall(r"packets (\d+) bytes (\d+)", text)]  # without the headers
+    watcher, idle = rates[0] + rates[1], rates[2] + rates[3]
+    say("bytes a second: the watcher %d, a member without watches %d; lines: %d" % (watcher, idle, sum(len(w.lines) for w in watches)))
+    say("last lines:", collections.Counter((w.last().get("status"), len(owners(w.last())), bool(w.last().get("next"))) for w in watches))
+    for n in reader, nodes[5]:
+        began = time.time()
+        say("a list of 100 keys on node", n.i, command(n, "find", "-", "--no-check", text="\n".join(keys[:100]))[2].strip()[-45:], "in %.1f s" % (time.time() - began))
+        began = time.time()
+        say("a publish:", n.put(key("other"), [address(1)])[0], "in %.1f s" % (time.time() - began))
+    if watcher - idle > 1000:
+        return "while nothing changes, the watches cost %d bytes a second" % (watcher - idle)
+
+
+run(main, 900)
