@@ -137,6 +137,7 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 			r.state.Confirmations = append(r.state.Confirmations, confirmation{program, s.Peer, d, prefixes})
 		}
 	}
+	r.state.noteLeavers(program, r.evidence, r.system())
 	r.file.save(r.state)
 	r.review()
 	return nil

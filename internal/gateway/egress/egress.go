@@ -175,6 +175,9 @@ func (r *Rule) admit(call Call, s source, sockets []socket) (string, error) {
 		default:
 		}
 	}
+	if r.state.Pasts[id].Left {
+		r.state.change(id, func(p *past) { p.Left, p.Cover = false, "" })
+	}
 	provides := s.Peer != "" && !call.Reads && call.Name == ""
 	if provides && r.state.noteLast(s.Peer, id, lastCallOf(call, sockets)) {
 		r.file.save(r.state)
@@ -198,7 +201,7 @@ func (r *Rule) LeadsOut(ips []netip.Addr) bool {
 // IsInVPN reports whether the node may be going out by one, or is likely to again.
 func (r *Rule) IsInVPN() bool {
 	r.mu.Lock()
-	isExpected := r.device != "" || len(r.state.Sightings) > 0
+	isExpected := r.device != "" || slices.ContainsFunc(r.state.Sightings, func(seen sighting) bool { return seen.Shared })
 	r.mu.Unlock()
 	sys := r.system()
 	f := r.readFooting(sys)

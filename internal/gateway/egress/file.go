@@ -73,7 +73,9 @@ func (s *state) migrate() {
 			s.Confirmations = append(s.Confirmations, confirmation{c.Program, "", doubt{Kind: leftVPN}, c.Prefixes})
 		}
 	}
+	s.Pasts = map[string]past{}
 	for id, source := range s.Sources {
+		s.Pasts[id] = past{Plain: !s.Hiding[source.Program]}
 		if source.Peer == anyPublisher {
 			source.Peer = ""
 			s.Sources[id] = source
@@ -87,7 +89,7 @@ func (s *state) migrate() {
 		}
 	}
 	delete(s.Latest, anyPublisher)
-	s.Hiding, s.Pasts = nil, map[string]past{}
+	s.Hiding = nil
 }
 
 func (s *state) isWhole() bool {

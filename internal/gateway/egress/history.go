@@ -16,6 +16,8 @@ type sighting struct {
 	Peer    string `json:"peer,omitempty"`
 	Port    uint16 `json:"port,omitempty"`
 	Cover   cover  `json:"cover"`
+	// Shared says that the node was under a cover too.
+	Shared bool `json:"shared,omitempty"`
 }
 
 // A past is what has become of one source.
@@ -26,13 +28,14 @@ type past struct {
 	Cover cover `json:"cover,omitempty"`
 	// Plain says that it is known not to be the program of any sighting.
 	Plain bool `json:"plain,omitempty"`
+	// Left says that its sockets in a tunnel were gone when the user confirmed its program. Its next call is a return.
+	Left bool `json:"left,omitempty"`
 }
 
 // remember takes the evidence on a source, and reports whether anything has changed.
 func (s *state) remember(id string, e evidence, f footing, sys system) (changed bool) {
 	from, now := s.Sources[id], e.shared
-	// What the user has confirmed at any address is nothing new.
-	isExcused := len(s.unanswered(from, e.doubts, footing{})) == 0
+	isExcused := len(s.unanswered(from, e.doubts, f)) == 0
 	if e.own != "" && !isExcused && now != inVPN {
 		now = e.own
 	}
@@ -44,21 +47,42 @@ func (s *state) remember(id string, e evidence, f footing, sys system) (changed 
 	if now == "" {
 		return true
 	}
-	s.sight(sighting{from.Program, from.Peer, from.Port, now})
+	s.sight(sighting{from.Program, from.Peer, from.Port, now, e.shared != ""})
 	receivers := sys.receivers()
 	for other, its := range s.Sources {
 		runsBeside := its.Port != from.Port && len(listenersAt(its.Port, receivers)) > 0
-		if its.Program == from.Program && its.Peer == from.Peer && !runsBeside {
+		mayBeSamePeer := its.Peer == from.Peer || its.Peer == "" || from.Peer == "" // A call for a name gives no ID.
+		if its.Program == from.Program && mayBeSamePeer && !runsBeside {
 			s.change(other, func(p *past) { p.Plain = false })
 		}
 	}
 	// The user has said that an earlier VPN was left on purpose, which says nothing of this one.
-	s.Confirmations = slices.DeleteFunc(s.Confirmations, func(c confirmation) bool {
+	s.Confirmations = slices.DeleteFunc(slices.Clone(s.Confirmations), func(c confirmation) bool {
 		isOutdated := now == inVPN || (now == onCarriedLink && c.Doubt.Via == "")
 		mayBeIts := c.isFor(from) || (c.Peer == "" && c.Program == from.Program)
-		return mayBeIts && c.Doubt.Kind == leftVPN && isOutdated
+		wasKnown := now != e.shared && s.areConfirmedWith(c, from, e.doubts) // The node is only away from those addresses.
+		return mayBeIts && c.Doubt.Kind == leftVPN && isOutdated && !wasKnown
 	})
 	return true
+}
+
+// areConfirmedWith reports whether the user has answered each of a source's doubts for the same addresses as in c.
+func (s *state) areConfirmedWith(c confirmation, from source, doubts []doubt) bool {
+	return !slices.ContainsFunc(doubts, func(d doubt) bool {
+		return !slices.ContainsFunc(s.Confirmations, func(its confirmation) bool {
+			return its.isFor(from) && its.Doubt == d && slices.Equal(its.Prefixes, c.Prefixes)
+		})
+	})
+}
+
+// noteLeavers marks those of a program's sources that were bound to a tunnel, and no longer listen there.
+func (s *state) noteLeavers(program string, last map[string]evidence, sys system) {
+	all, receivers := sys.links(), sys.receivers()
+	for id, from := range s.Sources {
+		if from.Program == program && has(last[id].doubts, bound) && !all.confine(listenersAt(from.Port, receivers)) {
+			s.change(id, func(p *past) { p.Left = true })
+		}
+	}
 }
 
 func (s *state) change(id string, change func(*past)) {
@@ -90,11 +114,12 @@ func (s *state) coversOf(id string) (covers []cover) {
 }
 
 // isApart reports whether a source is not the program that has been sighted under its name. That is so if its peer is
-// known not to be, or if the other is still listening in its tunnel at another port.
+// known not to be, or if the other is still listening in its tunnel at another port. Any program may have taken over
+// that port, so this counts only for a source whose peer ID also tells it apart.
 func (s *state) isApart(from source, sys system) bool {
 	isOthers := func(seen sighting) bool { return seen.Program != from.Program }
 	sighted := slices.DeleteFunc(slices.Clone(s.Sightings), isOthers)
-	if len(sighted) == 0 {
+	if len(sighted) == 0 || from.Peer == "" {
 		return false
 	}
 	for id, its := range s.Sources {

@@ -2,6 +2,7 @@ package egress
 
 import (
 	"net/netip"
+	"os"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/gateway/door"
@@ -60,4 +61,39 @@ func TestAServicePublishesNoNameForAKuboBehindAForwarder(t *testing.T) {
 			knownbug.Shows(m.t, "forwarded-name", m.permit(m.hold(call)) == at(home), "another program's port has passed for Kubo's")
 		})
 	}
+}
+
+func TestAnOpenClientKeepsItsRecordsIfItStartsAfterANamesakeInAVPN(t *testing.T) {
+	story(t, func(m *machine) {
+		startOpen := func() string { return m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000)) }
+		m.expect(startOpen(), at(home))
+		m.change(func() { m.running = nil })
+		m.expect(m.hold(m.callFrom(lo, "10.8.0.2")), suspended)
+		knownbug.Shows(m.t, "open-namesake", m.permit(startOpen()) == suspended, "a client that was never in a VPN is withdrawn")
+	})
+}
+
+func TestALineThatIsDialledBesideAnotherLinkIsNoVPN(t *testing.T) {
+	story(t, func(m *machine) {
+		m.addLink("ppp0", "10.7.0.2")
+		m.goOut("ppp0", home)
+		id := m.hold(m.callFrom(lo, "0.0.0.0"))
+		m.expect(id, at(home))
+		m.locked(func() { m.gateways = nil })
+		m.restart()
+		m.seenAt(home)
+		knownbug.Shows(m.t, "line-beside-link", m.permit(id) == suspended, "a machine without a VPN has its programs withdrawn")
+	})
+}
+
+func TestAnUpgradeKeepsAnOpenClientBesideANamesakeInAVPN(t *testing.T) {
+	story(t, func(m *machine) {
+		os.WriteFile(m.path, []byte(`{"latest": {}, "hiding": {}, "sources": {"a": {"program": "client@user54321", "user": 54321}}}`), 0o600)
+		m.change(func() { m.leased["a"], m.running = 1, []door.Socket{{At: netip.MustParseAddrPort("0.0.0.0:7000")}} })
+		m.restart()
+		m.seenAt(home)
+		m.expect("a", at(home))
+		m.expect(m.hold(m.callFrom(lo, "10.8.0.2")), suspended)
+		knownbug.Shows(m.t, "open-namesake", m.permit("a") == suspended, "a client that was never in a VPN is withdrawn")
+	})
 }

@@ -126,17 +126,36 @@ func TestANameThatReadersWouldNotGetIsRefusedAndTheStatusSaysSo(t *testing.T) {
 	})
 }
 
-func TestAStartRevivesNoLeaseAndAsksKuboInstead(t *testing.T) {
+// attachMock attaches a Kubo that notes whether the last thing asked of it was to provide its files again.
+func attachMock(t *testing.T, rt *Router) *atomic.Bool {
 	var asked atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		asked.Store(strings.HasSuffix(r.URL.Path, "routing/reprovide"))
 		json.NewEncoder(w).Encode(map[string]any{"ID": kubo})
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
+	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	return &asked
+}
+
+func TestKuboIsAskedOnceToProvideAgainInAVPNThoughItHasCalledSince(t *testing.T) {
+	rt := newRouter(t, &fakeNode{})
+	asked, was := attachMock(t, rt), false
+	for look, isInVPN := range []bool{false, true, true} {
+		rt.gate = openGate{isInVPN}
+		ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], `"/ip4/192.0.2.1/tcp/4001"`))
+		was = rt.tendAddresses(t.Context(), was)
+		if got := asked.Swap(false); got != (look == 1) {
+			t.Errorf("at look %d, Kubo has been asked: %t", look, got)
+		}
+	}
+}
+
+func TestAStartRevivesNoLeaseAndAsksKuboInstead(t *testing.T) {
 	node := &fakeNode{}
 	book := leasetest.New(t, node)
 	rt := routerOn(t, node, book)
-	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	asked := attachMock(t, rt)
 	ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 	book.Use(func(b ledger.Book) {
 		for _, row := range b.Leased() {

@@ -126,17 +126,28 @@ const addressPeriod = 30 * time.Second
 // TendAddresses has the attached Kubo provide its files again when their leases have an address that would now be
 // replaced, until ctx ends. Those leases are withheld once a VPN has come up.
 func (rt *Router) TendAddresses(ctx context.Context) {
+	isInVPN := rt.gate.IsInVPN()
 	for ticks := time.Tick(addressPeriod); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		k := rt.attached.get()
-		if id, err := parsePeerID(k.ID); err == nil {
-			if outdated, _ := rt.machinesIn(provide{addresses: rt.lastOf(id).Addresses}); len(outdated) > 0 {
-				k.reprovide(ctx)
-			}
-		}
+		isInVPN = rt.tendAddresses(ctx, isInVPN)
 	}
+}
+
+// tendAddresses takes one look. Kubo's last call shows nothing of its earlier leases if a VPN has come up between them.
+func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN bool) {
+	k := rt.attached.get()
+	id, err := parsePeerID(k.ID)
+	if err != nil {
+		return wasInVPN
+	}
+	isInVPN = rt.gate.IsInVPN()
+	outdated, _ := rt.machinesIn(provide{addresses: rt.lastOf(id).Addresses})
+	if len(outdated) > 0 || (isInVPN && !wasInVPN) {
+		k.reprovide(ctx)
+	}
+	return isInVPN
 }
