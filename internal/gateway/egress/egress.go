@@ -322,6 +322,7 @@ func (r *Rule) apply(id string, v verdict) bool {
 	switch {
 	case v.standing == Published:
 		r.leases.Permit(id, here)
+		r.state.noteHomes(r.footing)
 		p.Plain = p.Plain || len(r.state.coversOf(id)) == 0
 		if len(here) > 0 {
 			p.At = here

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -34,6 +35,8 @@ type state struct {
 	Pasts         map[string]past `json:"pasts"`
 	Sightings     []sighting      `json:"sightings,omitempty"`
 	Confirmations []confirmation  `json:"confirmations,omitempty"`
+	// Homes are the last addresses at which programs were published outside any tunnel.
+	Homes []netip.Prefix `json:"homes,omitempty"`
 	// Hiding is only read. An earlier format had it in place of Sightings.
 	Hiding map[string]bool `json:"hiding,omitempty"`
 }

@@ -85,6 +85,27 @@ func (s *state) noteLeavers(program string, last map[string]evidence, sys system
 	}
 }
 
+// maxHomes is room for the places of a laptop, in both IP versions.
+const maxHomes = 16
+
+// noteHomes takes the node's addresses outside tunnels. In IPv6 the machine's others have the same /64.
+func (s *state) noteHomes(f footing) {
+	for _, e := range f.exits {
+		home, _ := e.public.Prefix(min(e.public.BitLen(), 64)) // The length fits.
+		isPlain := home.IsValid() && e.isSure() && !f.goesByTunnel(e)
+		if isPlain && !slices.Contains(s.Homes, home) {
+			s.Homes = append(s.Homes[max(len(s.Homes)+1-maxHomes, 0):], home)
+		}
+	}
+}
+
+// WasHome reports whether the node has been at an address outside any tunnel.
+func (r *Rule) WasHome(ip netip.Addr) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.state.Homes, func(home netip.Prefix) bool { return home.Contains(ip) })
+}
+
 func (s *state) change(id string, change func(*past)) {
 	p := s.Pasts[id]
 	change(&p)

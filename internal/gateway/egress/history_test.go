@@ -79,3 +79,13 @@ func TestAnUpgradeKeepsAnOpenKuboBesideOneInAVPN(t *testing.T) {
 		m.expect("b", suspended)
 	})
 }
+
+func TestTheHomesAddressIsRememberedInAVPN(t *testing.T) {
+	story(t, func(m *machine) {
+		m.hold(m.callFrom(lo, "0.0.0.0"))
+		m.goOut("tun0", exitIP)
+		if m.restart(); !m.WasHome(ip(home)) || m.WasHome(ip(exitIP)) {
+			m.t.Errorf("the home passes for one: %t, and the VPN's exit: %t", m.WasHome(ip(home)), m.WasHome(ip(exitIP)))
+		}
+	})
+}

@@ -96,8 +96,8 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	return addresses
 }
 
-// machinesIn looks at the public IPs of this machine's, other than the node's, that p names. A program that is bound to
-// nothing names every interface's. In a VPN those give the home away, and temporary ones soon lead nowhere.
+// machinesIn looks at the public IPs of this machine's or its home's, other than the node's, that p names. An unbound
+// program names every interface's. In a VPN those give the home away, and temporary ones soon lead nowhere.
 // It returns those to replace for these reasons, and whether any is kept.
 func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
 	var seen []netip.Addr
@@ -109,6 +109,8 @@ func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
 		switch {
 		case slices.Contains(seen, ip), !ip.IsGlobalUnicast(), ip.IsPrivate():
 			continue
+		case rt.gate.WasHome(ip) && rt.gate.IsInVPN():
+			replaced = append(replaced, ip) // It may be the router's, which is on no interface.
 		case !rt.rules.Allows(netip.AddrPortFrom(ip, 1)), !rt.isThisMachine(ip.String()):
 		case rt.isFleeting(ip), rt.gate.IsInVPN():
 			replaced = append(replaced, ip)
@@ -118,6 +120,12 @@ func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
 		seen = append(seen, ip)
 	}
 	return replaced, keeps
+}
+
+// areOutdated reports whether any of a lease's addresses would now be replaced.
+func (rt *Router) areOutdated(addresses []multiaddr.Multiaddr) bool {
+	replaced, _ := rt.machinesIn(provide{addresses: addresses})
+	return len(replaced) > 0
 }
 
 // addressPeriod is how often the attached Kubo's published addresses are looked at.
@@ -145,8 +153,7 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 		return wasInVPN
 	}
 	isInVPN = rt.gate.IsInVPN()
-	outdated, _ := rt.machinesIn(provide{addresses: rt.lastOf(id).Addresses})
-	if len(outdated) > 0 || (isInVPN && !wasInVPN) {
+	if rt.areOutdated(rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) {
 		k.reprovide(ctx)
 	}
 	return isInVPN

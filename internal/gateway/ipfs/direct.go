@@ -28,7 +28,8 @@ func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node) }
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
 
-func (ownProcess) HasGone(string) bool { return false }
+func (ownProcess) WasHome(netip.Addr) bool { return false }
+func (ownProcess) HasGone(string) bool     { return false }
 
 func (ownProcess) Publishes(context.Context, string) bool { return true }
 

@@ -49,6 +49,7 @@ type Gate interface {
 	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
 	IsInVPN() bool
+	WasHome(netip.Addr) bool
 	HasGone(source string) bool
 }
 

@@ -117,7 +117,8 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 // An openGate has evidence for every program.
 type openGate struct{ isInVPN bool }
 
-func (openGate) HasGone(string) bool { return false }
+func (openGate) WasHome(netip.Addr) bool { return false }
+func (openGate) HasGone(string) bool     { return false }
 
 func (g openGate) IsInVPN() bool { return g.isInVPN }
 

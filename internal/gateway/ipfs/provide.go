@@ -195,7 +195,8 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	keys := append([]lanternway.Key{self}, p.keys...)
-	if last := rt.lastOf(p.id); p.withheld == nil && rt.isLinkless(p, content.Addresses, last.Addresses) {
+	last := rt.lastOf(p.id)
+	if p.withheld == nil && rt.isLinkless(p, content.Addresses, last.Addresses) && !rt.areOutdated(last.Addresses) {
 		content.Addresses = last.Addresses
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
