@@ -336,3 +336,16 @@ func TestAFailedCallForOnceAtTheLastOfAFewMembersLeavesALaterUpdate(t *testing.T
 	}
 	s.settles(3*time.Minute, 2)
 }
+
+func TestARestartedSurvivorSavesOffersForOnceAmongEight(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 22)
+	owner := w.nodes[1]
+	owner.restartOn(owner.saved)
+	w.run(time.Minute)
+	kill(w.nodes[8:])
+	w.run(2 * time.Minute)
+	for i := range 12 {
+		owner.save(provide(i))
+	}
+}

@@ -90,10 +90,12 @@ type inquiry struct {
 	// answered counts the other holders who have. catchingUp says that some cannot yet.
 	answered   int
 	catchingUp bool
+	// signers are those who have answered and would sign, with the peer itself and those just beyond the home.
+	signers map[*lookup.Peer]bool
 }
 
 func (a *attempt) ask(home record.Home) {
-	q := &inquiry{attempt: a, home: home, linked: a.p.Heard().After(a.began)}
+	q := &inquiry{attempt: a, home: home, linked: a.p.Heard().After(a.began), signers: map[*lookup.Peer]bool{}}
 	get := a.p.ownVersion(a.entry.key.Point(a.p.env.Network, home))
 	q.lookup = a.p.Finder.Start(a.job, lookup.Plan{
 		Point: get.Point, Question: func(*lookup.Peer, bool) wire.Request { return get }, Heard: q.heard, Done: q.ended,
@@ -111,6 +113,9 @@ func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
 		if answer.Replica {
 			q.answered++
 		}
+	}
+	if !answer.Filling {
+		q.signers[holder] = true
 	}
 	holder.Outcome, holder.Replica = lookup.Routed, answer.Replica
 }
@@ -153,6 +158,6 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 		return linked && (q.answered >= witnesses || !q.catchingUp), true
 	}
 	// The later word may be beyond a partition. But silent IDs cost little, and must not stop what could be saved.
-	plenty := q.answered >= record.Quorum || float64(q.answered) >= rpc.Plenty*float64(asked)
+	plenty := len(q.signers) >= record.Quorum || float64(q.answered) >= rpc.Plenty*float64(asked)
 	return settled && plenty, linked
 }
