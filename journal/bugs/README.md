@@ -369,6 +369,10 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## VPNs and the local doors
 
+- [The round that the node asks of Kubo in a VPN published the home's addresses](vpns-and-doors/x-forced-round-shows-home.md)
+- [A DSL line that is dialled beside another link passes for a VPN](vpns-and-doors/x-line-beside-link.md)
+- [An open client is withdrawn if a namesake in a VPN starts before it](vpns-and-doors/x-open-namesake.md)
+- [The memory of a VPN had four more gaps, and cost an open Kubo its records in three ways](vpns-and-doors/x-vpn-memory-regressions.md)
 - [V1: the home's address was published when a VPN dropped](vpns-and-doors/v1-drop-publishes-home.md)
 - [V2: a confirmation held at other addresses and for other reasons, and `--undo` did nothing](vpns-and-doors/v2-confirmation-holds-too-widely.md)
 - [V3: a program that a firewall mark kept out of the VPN was published](vpns-and-doors/v3-mark-keeps-program-out.md)

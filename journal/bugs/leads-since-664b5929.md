@@ -181,6 +181,36 @@ Several zones, IDs placed in a group of caches, liars with IPv6, NAT64, and the 
 
 **Not tried:** the package's own restart at an upgrade, which a `policy-rc.d` refused, and its purge. Nor were a full disk during an upgrade, an upgrade with over 50,000 marks, and nodes that run through the date of a raise with the usual notice.
 
+## From a model that tested the later fixes to the core
+
+**From the load**
+
+The run was `checked/load.py --seed=771903 --liars=20 --faults=kill,owners,cut,old,all`. Other scripts shared its six cores, and it was not repeated or run at 664b5929. The checker found three rules broken.
+
+- **A running owner let a renewed record of 30 s lapse for about 9 s** (`lapsed`, one event counted twice). The owner had a library, and had restarted 43 s before the PUT, soon after all nodes had. The next version that was saved was signed 38 s after the first. The run's closing bulk lookups fell in that time. A renewal in a lot waits for its neighbours' checks, which 540e75fd made more frequent, and lots are never `Lapsing`. A probe without liars showed no lapse in either build.
+- During the partition, 17 answers that said they were whole lacked a saved record (`missing_in_partition`). The four that were read came from the larger side. It is probably what is left of Q2.
+- The one case of `forgot` is probably the checker's fault. The version was issued at 459 s, the signer's disk was restored at 475 s, and the publish ended at 482 s. The checker takes a receipt to be at most 5 s old.
+- The advisory rules also counted 12 running owners who were called offline, and 24 stale answers, during outages.
+
+**Seen once**
+
+- A restarted node refused 31 of 200 simultaneous PUTs for once as busy, and took 45 s. 664b5929 saved all in 29 s. The extra lookup may be the cause, or the fix for X3.
+- Where only the founder could be reached, a stopped owner was still unknown after 70 s, and offline after 85 s. A second run did not show that.
+
+**Read from the code**
+
+- `Carry` and `ExcuseOneRound` put off a lease as a sleep does. Beside a longer offer for once, nothing should be signed again, so readers should lose the program early.
+- An earlier call that fails at once for a disk error, a refused clock or `ErrAlone` should orphan an entry as in `overlapped-offer-cannot-be-withdrawn`.
+- `inquiry.weigh` confirms a row on no answers in a network of under 8. A backup that is over 14 days old should then take a pointer back by a mere renewal.
+- With 4 of 10 members on, a restarted member's call for once should be refused where it used to be findable, since `weigh` leaves out the node itself.
+- `mayRestOnLiars` counts `TooFar`, `BadWork` and `BadClock` as busy or catching up. Eight or nine survivors in a network of hundreds may be outnumbered by those who are too far.
+- `Publisher.refused` is never cleared, so one outage has every new row checked for 48 hours. Among 12 members that cost no speed. Other zones were not tried.
+- `Peer.Visited` stays true once it is set, so a founder that moves without a restart should still invite to its old address.
+
+**Not tried**
+
+The fixes for IPv6 bridges, raises, links and districts were only read.
+
 ## From a model that tested the later fixes to gateways
 
 From the code only:
@@ -216,6 +246,7 @@ Not tried: the changes of 43f1c4af, 00ea036c and `attach kubo --undo`, which I o
 - Without `marks`, a withdrawal takes its floor's number, which a liar can have set to the highest. That would hide the owner's next edit.
 - A rename whose folder sync has failed is synced again at the next start, but not made again.
 - Of holding/LEADS.md, these are mended: empty pulls, the salvaged floor, a failed read of `marks`, and the kill in `rewrite`. Untried: catching up after the disk takes writes again, tiers of over 256 KiB, the memory of declined keys, a damaged update in `held`, reading `held` back, cleaning on a low disk, and a founder restored without `held`.
+- fix-disks/LEADS.md has seven more on these fixes, all untried.
 
 ## From the work on readers
 
@@ -239,6 +270,15 @@ New, all read from the code:
 - A Kubo whose user chose a strategy with every block keeps a new file waiting behind the last one's blocks.
 
 The ten leads in fix-gateways/LEADS.md are untried. Two could leak: a PPP VPN over a PPP line beside another link with a gateway, and a home's IPv4 address that Kubo has from UPnP while the whole machine is in a VPN.
+
+# Added after 13:05 (8103a86c, ff5afbdd, 33b330dc)
+
+CI's failure of TestClients/boxo was a stale `.tools/boxo.test`. CI's copy had the checksum of  built at 11:25, and a fresh date from being copied. It passes once rebuilt.
+All are read from the code. refix-gateways/LEADS.md has seven more, untried.
+- A libp2p host with `Config.Interface` may publish the home's address. It has no test, since the embedded router reads the real machine and not the fake one.
+- A call without a link, outside a VPN, reuses the last lease's stable IPv6 address under a source without `ShowsMachine`, so that lease may follow the node into a VPN.
+- An IPFS program that changes both its peer ID and its port is published at home if another program has taken its port in the VPN.
+- The round for entering a VPN is asked for once. It can be missed if Kubo is off then, or the node restarts within those 30 s.
 
 ## From the work on watches
 

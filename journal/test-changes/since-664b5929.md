@@ -6,7 +6,7 @@ The first part has each author's account, and the second the verdicts of models 
 
 - `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt` restarts its two members with `Newborn` set. Its set-up needs unsaved records for once behind the dead line, and a restarted node now signs none there. Workload, timing and checks are the same. It passes with 16, 20, 23, 24, 26 and 30 nodes. This explains the CI failure at c6f33fb9.
 - `ledger/packed_test.go` sets the new field, and `ledger/migrate_test.go` has three more cases. None was removed or loosened.
-- The script `calling/pointer-goes-back` now ends with "set-up failed": with every reply dropped the node signs nothing, so no reader sees the second value. T4's scripts demand exactly that of a node that hears nothing. The adapted copy `calling/pointer-goes-back-without-receipts` drops only replies as long as a receipt, and has the same checks.
+- The script `calling/pointer-goes-back` now ends with "set-up failed": with every reply dropped the node signs nothing, so no reader sees the second value. T4's scripts demand exactly that of a node that hears nothing. The adapted copy `calling/pointer-goes-back-without-receipts` drops only datagrams of 121 to 220 bytes (mended at 13:23; exit 1 at 664b5929, 0 now), and has the same checks.
 
 ## The work on disks
 
@@ -32,6 +32,7 @@ The first part has each author's account, and the second the verdicts of models 
 - `TestARoundIsMadeUpForWheneverTheNodeWasOff` asserted the revival of Y4 at 25 hours. It is now `TestARoundIsMadeUpForWhileItsLeasesAreLive`, and is less strict for a Kubo that is not attached: that case and the script restart-revives-expired-provide cannot both pass. The case is now 23 hours, and `TestAStartRevivesNoLeaseAndAsksKuboInstead` has the expired one. It and `TestARoundThatCameWhile...` call `CatchUp` for a start.
 - interop/kubo/boxo_test.go expects 400 in place of 422.
 - `TestNoLeaks` has "programs are left out by mark" back as before 6fc68793, but takes any code, since it is `marked` on this kernel and `routed` on others. The story with root stays too.
+- Only helpers: the fake machine has `gateways` and `permit`, and the mock Kubo of TestAStartRevivesNoLeaseAndAsksKuboInstead is now `attachMock`. No assertion changed.
 
 ## The work on watches
 
@@ -199,9 +200,29 @@ These are all the tests from which the commits in my part took or changed a line
 | a249e85a | `TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded` | The third case holds only for a fleeting address | **No.** It has no case for a lasting address beside the node's own |
 | a249e85a | `kubosSettingsStayAndComeBack` | The user has custom routing, in place of `Routing.Type none` | Another case. That `none` comes back after `--undo` is no longer shown here |
 
+## The verdicts of a model that tested the later fixes to the core
+
+"Fails now" means that the earlier form was run against f5dc827a. The other rows are from reading the diffs. No test was removed without a successor.
+
+| Commit | Test | Change | As strict, or was the old one wrong? |
+|---|---|---|---|
+| 5d02e883 | `TestANodeThatNobodyAnswersInvitesToItsMachineToo`, now `TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway` | It wants an error in place of the machine's address, and an exact list for a node that was reached | **The old one was wrong:** it demanded the leak of a home address from a VPN. The case `alone == false` was dropped without need |
+| 540e75fd | `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt` | The two restarted nodes are given `Newborn` | The checks are the same. The old set-up fails now ("no record has come"), since a restarted node that is cut off rightly signs nothing for once. The new one is a state that no restarted node has; renewed offers would be truer |
+| 2e2d3c0a | `TestACallForOnceThatAStopCutsShortLeavesWhatStood` | It also wants `ErrNotUndone` | Stricter as a test. But it records a warning, and the failed offer still stands while the node is off |
+| 3a02f3f2 | `TestALookupSlowsDownOnceItHasNoMoreControlsToDraw` | The bound went from 8 requests to 13 | **Less strict, and the old one was not shown to be wrong.** It fails now, with 9. The test was nine minutes old, and the commit gives no reason. A bound of 9 or 10 would do |
+| b87b9978 | `TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline` | With a quarter of polls answered, just under half of the witnesses deny, where all did | **Less strict, on purpose.** The old form fails now. It was too strong, since it forbade "offline" even when every witness denies, against B17. It is not in 664b5929, and `online.md` has the new rule |
+| 43f1c4af | `fakeNode` in `ipfs_test.go` | It can give another error for an absent key | As strict: the default is unchanged |
+| 7719c55e, bd098758, cfc207b6 | `TestDiagnosis` | Each adds a case | Stricter |
+| 77c34e46 | `TestTheLastPeerToServeGoesOnServing`, against 664b5929 | The client's first lookup must time out, the member's first is not judged, and the old checks begin 25 s after those | **Less strict about time, stricter about safety.** The old form fails now. It asked for more than B21, which allows about 30 s of time-outs when 1 of 12 survives. The new one waits for two lookups and then 25 s, up to 45 s in all, so it does not hold the code to those 30 s |
+| 77c34e46 | `TestMembersWhoMissedARecordAreGivenItOnlyIfFewHaveIt`, against 664b5929 | `scene.lose` also feeds in polls that show the absent as gone | As strict for what it is named after. **It no longer shows that a publish is saved just after 16 of 24 fall silent,** and the old form fails now on that. The scene has no polls, so the old set-up was incomplete. On real processes such a PUT, 10 s after the kill, got 200 in 24 s |
+| 77c34e46 | `TestAMemberWhoReturnsIsGivenTheLatestVersionAtOnce`, against 664b5929 | The same | As strict for what it is named after, with the same easier set-up |
+| | `calling/pointer-goes-back-without-receipts.py`, against `pointer-goes-back.py`. It is in the shared bugs' folder, and there is no other copy | It drops replies of over 120 bytes in place of all | The checks are the same, and it shows the bug at 664b5929. **But at f5dc827a it exits with 2, as the original does, and so proves nothing.** Since 2e2d3c0a the holders' answers carry the record, and are dropped too. `pointer-goes-back-only-receipts.py` in this folder drops only 121 to 200 bytes. It exits with 1 at 664b5929 and with 0 now, so the fix holds |
+
 ## What came of the verdicts on the lab
 
 - `make test` now excuses denials only in the nine seeds that had them at 664b5929, and seed 1090174 is held to every rule.
+- The bound of `TestALookupSlowsDownOnceItHasNoMoreControlsToDraw` is now the 9 requests that the code makes.
+- The new set-up of `TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt` was read by a model that did not write it. Its load, timing and checks are unchanged.
 - The audit has a story again in which a minute of not-founds is `lost`.
 - Seed 166 stays where it was. As its reader advised, only a `lost` for which the simulator shows no path is accepted. That is less strict than before.
 - A real run gives nodes a count only among several zones. It is stricter than before below 10,000 members, and less strict above, where a node without a count would now mostly wait (S10).

@@ -140,7 +140,7 @@ func TestALookupSlowsDownOnceItHasNoMoreControlsToDraw(t *testing.T) {
 	serve(slices.Concat(s.members[5:], s.beyond), rpctest.Silent)
 	s.leave(8, rpctest.Silent)
 	s.look()
-	if asked := s.members[5].Asked; asked > int(lastPhaseEnd/patience)/2 {
+	if asked := s.members[5].Asked; asked > int(lastPhaseEnd/patience)/3+1 {
 		t.Errorf("a silent member was asked %d times", asked)
 	}
 }

@@ -20,13 +20,13 @@ def main(net, control):
     owner.put(key("first"), [address(1)])
     time.sleep(30)
     failed = 0
-    for i in range(8):
+    for i in range(16):
         must(owner.put(key(i), [address(1)]), "a renewed offer")
         code, answer = owner.put(key("once%d" % i), [address(1)], renew=False)
         say("for once:", code, answer.get("detail"))
         failed += code != 200
     if failed:
-        return "%d of 8 PUTs for once were refused, while all 8 renewed ones were saved" % failed
+        return "%d of 16 PUTs for once were refused, while all 16 renewed ones were saved" % failed
 
 
-run(main, 400)
+run(main, 600)
