@@ -1,13 +1,18 @@
 package publish
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
@@ -116,4 +121,31 @@ func TestEightWhoMayAllBeLiarsDoNotSaveARecordWhileTheRestAreAway(t *testing.T) 
 	}
 	s.lose(away)
 	knownbug.Shows(t, "S4", s.publish(offering()).Err == nil, "a fifth of the listed members saved a record")
+}
+
+func TestMembersWhoseDisksAreSlowAreNotTakenForGone(t *testing.T) {
+	for _, stall := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second, time.Hour} {
+		s := newSceneOf(9)
+		began := s.env.Now()
+		for _, node := range s.holders[5:] {
+			journal := disk.NewJournal(node.Env, new([]disk.Entry))
+			server, usual := storage.NewServer(node.Env, node.Endpoint, journal, 1<<20), node.Serve
+			node.Serve = func(q *rpc.Inquiry) {
+				if store, ok := q.Body.(*wire.Store); ok {
+					server.ServeStore(q, store, func(keyspace.Point) storage.Duty { return storage.Replica })
+				} else {
+					usual(q)
+				}
+			}
+			node.Env.After(stall, func() { journal.Synced(journal.Written() - journal.Durable()) })
+		}
+		o := s.publish(offering())
+		took, want := s.env.Since(began), error(nil)
+		if stall > rpc.ReplyWait {
+			want = ErrFewHolders
+		}
+		if t.Logf("a stall of %v took %v", stall, took); !errors.Is(o.Err, want) || took > 3*time.Second {
+			t.Errorf("a stall of %v: %v", stall, o.Err)
+		}
+	}
 }
