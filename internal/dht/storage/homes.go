@@ -1,15 +1,31 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
+// alignedKept is how many keys' homes may be written side by side, and each still be aligned only once.
+const alignedKept = 16
+
+// An ownedKey is what all versions of a record have in common, at any home.
+type ownedKey struct {
+	key   record.Key
+	owner record.Tag
+}
+
+func ownedKeyOf(r record.Record) ownedKey { return ownedKey{r.Key(), r.Version().Owner} }
+
 // align gives the peer's copies of r's key and owner the newest version among them. In a small network one peer stands
 // in several of a key's homes. An update is published to home 0 alone, and may never be copied to the others.
 func (s *Server) align(r record.Record) {
-	if s.salted == 0 {
+	if held, _ := s.aligned.Get(ownedKeyOf(r)); held == r {
+		return
+	}
+	if s.aligned.Delete(ownedKeyOf(r)); s.salted == 0 {
 		return
 	}
 	var points []keyspace.Point
@@ -19,11 +35,12 @@ func (s *Server) align(r record.Record) {
 			points = append(points, place.Point)
 		}
 	}
-	s.With(points, func(error) { s.alignAt(points, r) })
+	inMemory := !slices.ContainsFunc(points, s.unread)
+	s.With(points, func(error) { s.alignAt(points, r, inMemory) })
 }
 
-// alignAt leaves out the copies that could not be read.
-func (s *Server) alignAt(points []keyspace.Point, r record.Record) {
+// alignAt leaves out the copies that could not be read. all says that none is unread, and that none has come since points were listed.
+func (s *Server) alignAt(points []keyspace.Point, r record.Record, all bool) {
 	copies, newest := make([]Copy, 0, len(points)), r
 	for _, point := range points {
 		c, held := s.Get(point, r.Version().Owner)
@@ -35,10 +52,17 @@ func (s *Server) alignAt(points []keyspace.Point, r record.Record) {
 			newest = c.Record
 		}
 	}
+	if all {
+		s.aligned.Put(ownedKeyOf(r), newest) // Each Hold below would otherwise go through all the homes again.
+	}
 	for _, c := range copies {
 		if c.Record != newest {
 			// If there is no room, the copy says that it is outgrown.
-			_, _ = s.Hold(&wire.Store{Record: newest, Home: c.Home}, c.Point, wire.Contact{})
+			_, err := s.Hold(&wire.Store{Record: newest, Home: c.Home}, c.Point, wire.Contact{})
+			all = all && err == nil
 		}
+	}
+	if !all {
+		s.aligned.Delete(ownedKeyOf(r))
 	}
 }

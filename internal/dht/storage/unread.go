@@ -30,6 +30,7 @@ func (s *Server) replaceUnread(r *read, reading disk.Reading) map[keyspace.Point
 	for _, c := range spares {
 		if failures[c.Point] == nil {
 			s.replace(c)
+			s.aligned.Delete(ownedKeyOf(c.Record))
 		}
 	}
 	return failures
