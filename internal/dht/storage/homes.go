@@ -25,7 +25,8 @@ func (s *Server) align(r record.Record) {
 	if held, _ := s.aligned.Get(ownedKeyOf(r)); held == r {
 		return
 	}
-	if s.aligned.Delete(ownedKeyOf(r)); s.salted == 0 {
+	s.aligned.Delete(ownedKeyOf(r))
+	if s.salted == 0 {
 		return
 	}
 	var points []keyspace.Point
@@ -39,7 +40,8 @@ func (s *Server) align(r record.Record) {
 	s.With(points, func(error) { s.alignAt(points, r, inMemory) })
 }
 
-// alignAt leaves out the copies that could not be read. all says that none is unread, and that none has come since points were listed.
+// alignAt leaves out the copies that could not be read.
+// all says that none is unread, and that none has come since points were listed.
 func (s *Server) alignAt(points []keyspace.Point, r record.Record, all bool) {
 	copies, newest := make([]Copy, 0, len(points)), r
 	for _, point := range points {
