@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -79,15 +80,15 @@ func TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse(t *testing.T) 
 	}
 }
 
-func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 20)
-	day, night := w.nodes[:11], w.nodes[11:]
+// shifts returns members who have just come back, and others who saved a record meanwhile and now sleep.
+func shifts(t *testing.T) (w *world, day, night []*node, saved record.Record) {
+	w = newWorld(t, 20)
+	day, night = w.nodes[:11], w.nodes[11:]
 	for _, n := range day {
 		n.kill()
 	}
 	w.run(time.Minute)
-	saved := night[0].save(provide(0))
+	saved = night[0].save(provide(0))
 	for _, n := range night {
 		n.paused = true
 	}
@@ -95,6 +96,25 @@ func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T)
 		n.start()
 		w.run(10 * time.Second)
 	}
+	return w, day, night, saved
+}
+
+func TestSleepersWhoReturnWithEmptyDisksMakeNobodyDenyTheirKey(t *testing.T) {
+	t.Parallel()
+	w, day, night, _ := shifts(t)
+	for _, n := range night[1:3] {
+		n.kill()
+		clear(n.saved)
+		n.paused = false
+		n.start()
+	}
+	w.run(2 * time.Minute)
+	knownbug.Shows(t, "U8", errors.Is(day[0].find(content(0)).Err, ErrNotFound), "a key that seven sleepers hold is not found")
+}
+
+func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T) {
+	t.Parallel()
+	w, day, night, saved := shifts(t)
 	for i := range 100 {
 		if errors.Is(day[i%len(day)].find(content(0)).Err, ErrNotFound) {
 			t.Fatalf("lookup %d denies the key", i)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -187,10 +188,24 @@ func TestAWatchIsNotConfirmedByTheFewHoldersOnItsSideOfAPartition(t *testing.T) 
 
 func TestWatchesCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
 	t.Parallel()
+	if cost := costOfWatchesInAnOutage(t, true); cost > 1000 {
+		t.Errorf("they cost %.0f bytes a second", cost)
+	}
+}
+
+func TestWatchesOfKeysWithoutRecordsCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "W5", costOfWatchesInAnOutage(t, false) > 1000, "they cost more")
+}
+
+// costOfWatchesInAnOutage returns the bytes a second that 100 of them take.
+func costOfWatchesInAnOutage(t *testing.T, provided bool) float64 {
 	w := newWorld(t, 24)
 	reader := w.nodes[3]
 	for i := range 100 {
-		w.nodes[4].save(provide(i))
+		if provided {
+			w.nodes[4].save(provide(i))
+		}
 		reader.follow(content(i))
 	}
 	for _, n := range w.nodes[11:] {
@@ -204,9 +219,8 @@ func TestWatchesCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
 		return true
 	}
 	const seconds = 600
-	if w.run(seconds * time.Second); bytes > 1000*seconds {
-		t.Errorf("they cost %d bytes a second", bytes/seconds)
-	}
+	w.run(seconds * time.Second)
+	return float64(bytes) / seconds
 }
 
 func TestAWatchHearsOfAnOwnerWhoReturnsWhileItsWithdrawalIsLookedUp(t *testing.T) {

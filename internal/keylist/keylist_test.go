@@ -104,7 +104,11 @@ var lists = map[string]string{
 	"hash,private,name\nONE,no,Me, myself\nTWO,yes,Oh, no\n":       "ONE | private TWO",
 	"magnet:?xt=urn:btih:HASH&dn=a<magnet:?xt=urn:btih:HASH&dn=a>": "HASH a",
 
-	"hash,private\nONE,None\nTWO,null\n": "ONE | TWO",
+	"hash,name,private\nONE,a,yes,\nTWO,b,1,\n":        "private ONE | private TWO",
+	"hash,name,private,ratio\nONE,a,yes,0,5\n":         "private ONE",
+	"hash,tags,seeds,private,name\nONE,a, b,0,yes,c\n": "private ONE",
+	"Hash  Name  Private\nONE        Yes\n":            "private ONE",
+	"hash,private\nONE,None\nTWO,null\n":               "ONE | TWO",
 
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",

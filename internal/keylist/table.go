@@ -105,7 +105,15 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 }
 
 // marksPrivate takes any cells beyond the headings for parts of the name, which may have delimiters in it.
+// That is a guess, and a private torrent must not depend on one, so a row that does not fit may say yes in any cell.
 func (t *table) marksPrivate(cells []string) bool {
+	for len(cells) > len(t.headings) && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	saysYes := func(cell string) bool { return strings.EqualFold(cell, "yes") || strings.EqualFold(cell, "true") }
+	if len(cells) != len(t.headings) && slices.ContainsFunc(cells, saysYes) {
+		return true
+	}
 	at := t.privateColumn - 1
 	if slices.ContainsFunc(t.headings[:at], nameHeading.MatchString) {
 		at += max(len(cells)-len(t.headings), 0)

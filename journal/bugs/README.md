@@ -8,6 +8,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Keeping records
 
+- [U8: sleepers who return with empty disks end the doubt about the rest (open)](holders/u8-unheard-holders-are-forgotten.md)
+- [X: a holder's work grew with the square of the number of a key's homes](holders/x-aligning-homes-is-quadratic.md)
 - [U3: a member spoke before it had caught up](holders/u3-speaking-before-catching-up.md)
 - [U6: a small community's founder that has lost its store never says "not found" again](holders/u6-founder-doubts-for-good.md)
 - [Members who came back said "not found" while all of a record's holders slept](holders/x-returners-deny-sleepers-records.md)
@@ -42,6 +44,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Publishing
 
+- [X: a publish took members with slow disks for gone](publishing/x-slow-disks-taken-for-gone.md)
 - [S4: "saved" rested on liars alone](publishing/s4-saved-on-liars-alone.md)
 - [T1: a restored backup overwrote saved updates](publishing/t1-backup-undoes-updates.md)
 - [T2: an owner's number fell, and earlier readers could not find its record](publishing/t2-number-falls.md)
@@ -115,6 +118,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Lookups
 
+- [W5: watches cost too much in an outage, and keep a needless cursor after it (open)](lookups/w5-watches-in-an-outage.md)
 - [Q1: long records had a reader take honest holders for liars](lookups/q1-long-records-frame-holders.md)
 - [Q2: holders who were not heard counted as having nothing](lookups/q2-silence-taken-for-absence.md)
 - [Q3: a timer ended a lookup with the liars' answer](lookups/q3-timers-ended-lookups.md)
@@ -416,6 +420,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Commands, the Go library and packages
 
+- [A row that was marked private was published if it had a cell too many or too few](commands/x-private-rows-are-published.md)
 - [On a machine with only IPv6, `attach` cut qBittorrent off from the tracker](commands/x-attach-without-ipv4.md)
 - [X: `find` gave up on a node that was starting, or was still looking](commands/x-find-gives-up-early.md)
 - [X: the first fixes of lists and commands misread inputs that had been right](commands/x-first-fix-of-lists.md)

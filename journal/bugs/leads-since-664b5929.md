@@ -227,6 +227,27 @@ Tried, with nothing found:
 
 Not tried: the changes of 43f1c4af, 00ea036c and `attach kubo --undo`, which I only read. Veth links stood in for PPP and tunnels, and a second address that the route prefers for a temporary one.
 
+## From a model that tested the later fixes to watches
+
+Seen once, with no script of their own:
+- A magnet link with a name, followed by a space and its own hash, is now refused with exit code 2. 664b5929 published it, and it is not ambiguous.
+- `{"hash":A,"result":["ok"]}` now exits with 2, and `{"hash":A,"result":{"hash":B}}` also publishes B. 664b5929 published only A, with exit code 0.
+- In the three lines `film;A`, `;B` and `other;C`, B is now published, where 664b5929 took it for a comment. The new inputs.md says so, but it changes what an old list means.
+- After four keys in a bad sector had been updated, `/healthz` still gave 503 and `/v1/held` still ended after 4,000 of 17,000 records. A fifth record probably lay partly in the sector.
+
+Read from the code, and not run:
+- `Server.replace` in storage/unread.go skips the checks for room and for a displaced version. A holder whose disk is only away may so take a restored owner's lot over a word that the owner has forgotten.
+- Once a watch has spent its free lookup for the verdict "unknown", a later cut-off may be reported only at a poll, which can take hours on a node with many watches.
+- `quorumUnheard` counts only listed members. A quorum with members that joined during the absence, or that have lapsed, should leave the returned members saying "not found".
+- A salvage now reads every page of `marks`, so a bad sector there should fail it until that file is deleted.
+- A JSON list within an object is now kept in memory until that object ends.
+
+Tried, with nothing found:
+- Members that had been away went on answering 504 after a pause, a restart or a wipe of one of them, after a newcomer joined, when they started one by one, and when they had slept and not stopped.
+- Two newcomers copied all but 5 records from a last signer with a bad sector within 40 s, and served.
+
+Not tried: liars, the new floor of a salvage, a disk that is away during renewals, and a general load with faults and a checker.
+
 ## From the work on owners
 
 - A restore over 48 h after the last version brings the old word back, since no holder may keep it longer.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A record is saved while 11 of 20 members are off. Its 9 holders sleep, and the 11 come back and rightly time out.
-Then one more thing happens: --then=pause, restart, newcomer or wipe, to one member. --control leaves that out."""
+Then two of the holders come back with empty disks. (--then=pause, restart, newcomer or wipe does something else.) --control leaves that out."""
 import sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, __import__("os").environ["LANTERNWAY_BUGS"] + "/calling")
@@ -26,7 +26,7 @@ def main(net, control):
         return "not found even before the trigger: %s" % before
     if 200 in before:
         raise Setup("the holders were not asleep")
-    then, one = "nothing" if control else option("then", "pause"), day[-1]
+    then, one = "nothing" if control else option("then", "holders"), day[-1]
     if then == "pause":
         one.pause()
         time.sleep(40)
@@ -51,7 +51,7 @@ def main(net, control):
     each(Node.resume, night)
     wait(lambda: day[0].find(key(0))[0] == 200, 120, "the record to be found once its holders are awake")
     if denied:
-        return "%d of %d members said 'not found' while the record's 9 holders were asleep and listed" % (denied, len(day))
+        return "%d of %d members said 'not found' while holders of the record were asleep and listed" % (denied, len(day))
 
 
 run(main, 600)
