@@ -321,3 +321,4 @@ All are read from the code. refix-gateways/LEADS.md has seven more, untried.
 - The simulator's links name no maker and no founder, so it never shows how a voucher ends a doubt.
 - The lab's attackers do not play the tricks of Q1, Q5, Q6 and S2.
 - The rule `denied` knows of copies beyond the signers' only in the simulator, and only for a key with one owner. `make audit` has not been run with it.
+- `faults/morning-doubts-absent-keys` failed once at 0dc19493 on a loaded machine, with 160 of 1,825 absent keys timing out until about 75 s. It then passed three runs of three, as 664b5929 did beside it. The cause was not traced.
