@@ -146,3 +146,23 @@ func TestLiarsWhoAlwaysHaveMoreHoldAMemberBackOnlyForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestALiarWhoHasMoreAndSendsNothingDoesNotHoldUpAJoin(t *testing.T) {
+	t.Parallel()
+	s := newScene(20)
+	records := s.libraries(20, 2, s.settle(s.nodes[2:]))
+	s.feedWithoutEnd(s.nodes[1])
+	serve := s.nodes[1].Serve
+	s.nodes[1].Serve = func(q *rpc.Inquiry) {
+		if _, pull := q.Body.(*wire.Pull); pull {
+			q.Reply(&wire.Pulled{More: true})
+		} else {
+			serve(q)
+		}
+	}
+	began := s.Now()
+	s.expectWholeOnServing(t, s.startAll(s.nodes[:1]), len(records))
+	if took := s.Since(began); took > 8*time.Second {
+		t.Errorf("it served after %v", took)
+	}
+}

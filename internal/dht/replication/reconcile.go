@@ -134,9 +134,6 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 	if pulled.More {
 		r.sources.unfinished(from.Position, s.outcome)
 	}
-	if pulled.More && len(pulled.Copies) == 0 {
-		r.noteRefusal(from, s.outcome)
-	}
 	var last wire.Place
 	news, room := 0, true
 	for i := range pulled.Copies {
