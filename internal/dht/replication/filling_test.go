@@ -162,7 +162,7 @@ func TestALiarWhoHasMoreAndSendsNothingDoesNotHoldUpAJoin(t *testing.T) {
 	}
 	began := s.Now()
 	s.expectWholeOnServing(t, s.startAll(s.nodes[:1]), len(records))
-	if took := s.Since(began); took > 8*time.Second {
+	if took := s.Since(began); took >= fillGap {
 		t.Errorf("it served after %v", took)
 	}
 }

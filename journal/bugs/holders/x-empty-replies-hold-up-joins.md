@@ -10,4 +10,4 @@
 
 **Cost.** A member may again serve while a holder that has no room for any copy is yet to give it some.
 
-**Tests.** `TestALiarWhoHasMoreAndSendsNothingDoesNotHoldUpAJoin`.
+**Tests.** `TestALiarWhoHasMoreAndSendsNothingDoesNotHoldUpAJoin`, in which a newcomer serves after 9 s of virtual time where it took 27.6.
