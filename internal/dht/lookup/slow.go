@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"slices"
-
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -17,13 +15,6 @@ const usualShare = 0.75
 
 // strainedRate is how many must be heard under strain, when dropped polls make the members seem fewer than they are.
 const strainedRate = 0.6
-
-// Gone reports whether p had been silent for long, and has let this lookup's own request go unanswered too.
-// If any such member has answered, the others may be back as well.
-func (l *Lookup) Gone(p *Peer) bool {
-	back := func(other *Peer) bool { return other.wasGone && other.Replied() }
-	return p.wasGone && p.waitedOut > 0 && !slices.ContainsFunc(l.members, back)
-}
 
 // heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
 func (l *Lookup) heardOut() bool {

@@ -19,7 +19,7 @@ func (l *Lookup) Whole() bool {
 	if l.sourceUnheard() || l.otherSideUnheard() || l.founderUnsure() {
 		return false
 	}
-	return l.homeVouches() && l.networkIsThere()
+	return l.Vouched() && l.SpeakForHome((*Peer).vouches)
 }
 
 // MaySoonBeWhole reports whether enough members answer for that, once they have copied what they lack.
@@ -30,25 +30,6 @@ func (l *Lookup) MaySoonBeWhole() bool { return l.networkIsThere() }
 func (l *Lookup) Vouched() bool { return 2*len(l.inHome((*Peer).vouches)) >= len(l.Replicas()) }
 
 func (p *Peer) vouches() bool { return p.Replica && !p.Unsure }
-
-// homeVouches reports whether more of the listed home have said that they hold all of the key than Sybils explain.
-// Fewer will do only if every other member of it has shown all that it has. Those around a silent home have no say,
-// since Sybils claim to have taken over any.
-func (l *Lookup) homeVouches() bool {
-	home := l.listedHome()
-	credible := func(p *Peer) bool { return home.Has(p.Contact.Position) && !l.discredited(p.Contact.Position) }
-	vouchers := len(l.inHome(func(p *Peer) bool { return p.vouches() && credible(p) }))
-	if vouchers == 0 || !l.Vouched() {
-		return false
-	}
-	told := countIDs(l.members, func(p *Peer) bool { return p.Outcome.Answered() && !p.Unsure && credible(p) })
-	seats := l.seats(home)
-	enough := float64(vouchers) >= rpc.Plenty*seats
-	if l.Size() < record.Quorum {
-		enough = float64(vouchers) > sybilShare*seats // They are no sample, so chance adds no Sybils.
-	}
-	return enough || float64(told) >= max(seats, float64(countIDs(l.members, credible)))
-}
 
 // seats returns how many members the home should have, without its known liars. IDs that are placed there add none.
 func (l *Lookup) seats(home keyspace.Ball) float64 {
