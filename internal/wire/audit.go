@@ -30,7 +30,7 @@ func (m *Audit) Print(stamp uint64) uint32 {
 
 // Audited answers Audit.
 type Audited struct {
-	// Differs has a bit for each part in which the holder's sum is another, from the lowest.
+	// Differs has a bit for each part, from the lowest, in which the holder has another sum or a displaced version.
 	Differs uint32
 	// Displaced is a version with a word of the sender's that the version which replaced it does not know of, or zero.
 	Displaced record.Record

@@ -16,7 +16,7 @@ const (
 	// Every address is a multiple of Alignment.
 	Alignment = 4
 	// FrameHead is what the disk may put before a value, and MaxValue is the longest that there is.
-	FrameHead, MaxValue = 6, 2048
+	FrameHead, MaxValue = 6, 6 << 10
 )
 
 // FrameSize returns how many addresses a value of the given length takes.

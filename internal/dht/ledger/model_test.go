@@ -73,6 +73,11 @@ type call struct {
 	together bool
 	// unprotected says that all holders have dropped it in due course, so that a backup may undo it.
 	unprotected bool
+	// unheardOf says that a program's later word has been saved beyond a partition, where neither the owner's disk nor any
+	// holder knew of this one. To the owner that is the same as if this one had expired.
+	unheardOf bool
+	// plainEnds is when its last plain version expires. That does not tell a disk without any offer to renew it.
+	plainEnds time.Time
 }
 
 // An image is the owner's disk, with the calls that it has had.
@@ -94,6 +99,8 @@ type model struct {
 	now  time.Time
 
 	row Row
+	// confirmed says that holders have signed for a version since the row was loaded.
+	confirmed bool
 	// known are the calls that the owner has had since it last lost its disk, or that were on the backup.
 	known   []*call
 	backups []image
@@ -107,7 +114,7 @@ type model struct {
 
 	calls []*call
 	// These say what has happened to the owner.
-	restored, moved bool
+	restored, moved, lostOffer bool
 	// skewed says that a word got its edit from a clock that its peers shared, and that was fast.
 	skewed bool
 }
@@ -183,8 +190,7 @@ func (m *model) step() {
 		m.restored = true
 		m.load(m.backups[i])
 	case 13:
-		m.ip, m.moved = netip.AddrPortFrom(m.ip.Addr().Next(), 7500), true
-		m.note("move to ", m.ip)
+		m.move()
 	case 14:
 		m.healed, m.at = false, 1-m.at
 		m.note("a partition, with the owner on side ", m.at)
@@ -198,17 +204,24 @@ func (m *model) step() {
 	}
 }
 
+func (m *model) move() {
+	m.ip, m.moved = netip.AddrPortFrom(m.ip.Addr().Next(), 7500), true
+	m.note("move to ", m.ip)
+}
+
 func (m *model) disk() image { return image{m.row.Encode(false), slices.Clone(m.known)} }
 
 func (m *model) load(from image) {
-	m.row, m.known = Row{}, slices.Clone(from.calls)
+	m.row, m.known, m.confirmed = Row{}, slices.Clone(from.calls), false
 	if from.text != "" {
 		m.row, _, _ = Decode(from.text)
 	}
+	_, renews := m.row.renewedOffer()
+	m.lostOffer = m.lostOffer || !renews
 }
 
 func (m *model) setting() Setting {
-	return Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime}
+	return Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime, Unconfirmed: !m.confirmed}
 }
 
 // say gives a word, which offers nothing if it has no lifetime.
@@ -307,6 +320,9 @@ func (m *model) work() {
 		if round > 20 {
 			panic("the owner does not come to rest:\n" + strings.Join(m.log, "\n"))
 		}
+		if task, _ := m.row.Due(m.setting(), 0); task >= Renew && !m.inquire() {
+			return
+		}
 		if task, _ := m.row.Due(m.setting(), 0); task >= Renew {
 			m.sign()
 		}
@@ -318,7 +334,10 @@ func (m *model) work() {
 			for _, c := range m.known {
 				c.acknowledged = true
 			}
-			return
+			if m.confirmed {
+				return
+			}
+			m.confirmed = true
 		}
 	}
 }
@@ -334,6 +353,11 @@ func (m *model) sign() {
 		panic(err)
 	}
 	m.row.Sign(version, s)
+	for _, c := range m.calls {
+		known := max(version.Edits()[record.User], version.Edits()[record.Everyone]) >= record.Millis(c.at)
+		byProgram := m.row.LastWriter() > record.User && m.row.lastEdit() > record.Millis(c.at)
+		c.unheardOf = c.unheardOf || (!m.healed && m.confirmed && byProgram && !known)
+	}
 }
 
 func (m *model) offer(version record.Record) (news bool) {
@@ -375,7 +399,7 @@ func (m *model) last(writer record.Writer) *call {
 }
 
 // judge returns what is wrong with the version that readers get. If the owner has been off since the network healed,
-// only the user's word is promised, and only for a week.
+// only the user's word is promised, and only for two weeks.
 func (m *model) judge(r record.Record, ownerOff bool) string {
 	// An owner whose disk has nothing left under the key takes no more part than one that is off.
 	ownerOff = ownerOff || !m.row.Guards(m.now)
@@ -384,7 +408,7 @@ func (m *model) judge(r record.Record, ownerOff bool) string {
 	}
 	for writer := record.User; writer < record.Writers; writer++ {
 		want, got := m.last(writer), portIn(r, writer)
-		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= programLag)) {
+		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= record.MaxLag)) {
 			continue
 		}
 		if m.mayBeUndone(want) {
@@ -411,12 +435,15 @@ func (m *model) mayBeUndone(c *call) bool {
 	return m.restored && (c.unprotected || (m.skewed && !c.together))
 }
 
-// mayLapse reports whether an offer may be missing because nobody has been there to renew it, or because it is a lease
+// mayLapse reports whether an offer may be missing because nobody has been there to renew or recall it, or because it is a lease
 // that the owner knows only from a record, and has moved since.
 func (m *model) mayLapse(c *call, ownerOff bool) bool {
+	if m.lostOffer && !c.plainEnds.IsZero() && !m.now.Before(c.plainEnds) {
+		return true
+	}
 	expired := !m.sides[0].held.IsZero() && !m.now.Before(m.sides[0].held.Expires())
 	return (c.until.IsZero() && ownerOff && (expired || m.sides[0].held.IsZero())) ||
-		(c.writer > record.User && m.restored && m.moved)
+		(c.writer > record.User && m.restored && m.moved) || (ownerOff && c.unheardOf)
 }
 
 func portIn(r record.Record, writer record.Writer) byte {

@@ -8,10 +8,6 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// programLag is how far behind its time a program's word ranks. So it outranks the program's earlier words and any
-// renewal of those, but nothing that the user has said lately, even if the owner has forgotten that.
-const programLag = record.MaxLag / 2
-
 // A Task is what a row is in need of.
 type Task uint8
 
@@ -20,7 +16,7 @@ const (
 	Nothing Task = iota
 	// Deliver is for a version that says what it should, and has not reached its holders.
 	Deliver
-	// Renew is for one that says what it should, and will expire too soon.
+	// Renew is for one that says what it should, and will expire too soon or ranks too low.
 	Renew
 	// Replace is for one that does not.
 	Replace
@@ -60,7 +56,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	switch {
 	case r.needsAnother(s):
 		task = Replace
-	case renews && !s.Now.Before(renewal):
+	case renews && !s.Now.Before(renewal), r.RanksLow(s):
 		task = Renew
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
@@ -190,7 +186,7 @@ func (r *Row) renewal(s Setting, phase float64) (at time.Time, renews bool) {
 func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 	issued := s.Now.Add(-s.Ahead) // Readers compare this with the dates of heartbeats.
 	longest := issued.Add(s.MaxLifetime)
-	d := record.Draft{Seq: r.nextSeq(issued), Issued: issued, Expires: s.Now, Claims: r.Claims(s), IPs: s.IPs}
+	d := record.Draft{Seq: r.nextSeq(s), Issued: issued, Expires: s.Now, Claims: r.Claims(s), IPs: s.IPs}
 	d.Withdrawn = len(s.IPs.FillAll(d.Claims)) == 0
 	for _, c := range d.Claims {
 		if !d.Withdrawn {
@@ -239,28 +235,42 @@ func (r *Row) followsRenewedOffer() bool {
 }
 
 // nextSeq returns the lowest number above all that the row knows of which ranks its words as they deserve.
-func (r *Row) nextSeq(now time.Time) uint64 {
-	edit := max(record.EditOf(r.Top), record.Millis(now.Add(-record.MaxLag)))
+func (r *Row) nextSeq(s Setting) uint64 {
+	now := s.Now.Add(-s.Ahead)
+	edit := max(record.EditOf(r.Top), r.rank(s), record.Millis(now.Add(-record.MaxLag)))
 	if !r.Version.IsZero() && r.Version.IsPlain() {
 		// Each plain renewal had the time for its edit, and readers may remember one that a backup lacks.
 		edit = max(edit, record.Millis(now))
-	}
-	for _, w := range r.Words {
-		if w.Writer <= record.User {
-			edit = max(edit, w.Edit)
-		} else {
-			edit = max(edit, record.Millis(time.UnixMilli(int64(w.Edit)).Add(-programLag)))
-		}
 	}
 	// Counting in seconds lets a renewal from an old disk outrank the earlier renewals of the same edit.
 	since := max(now.Sub(time.UnixMilli(int64(edit))), 0)
 	return max(record.SeqOf(edit, uint64(since/time.Second)), r.Top+1)
 }
 
+// rank returns the latest edit among the words that count for the next version's number.
+//
+// A program's word must outrank all that came before it, since readers may remember a number that the disk and the
+// holders have forgotten. But it must not outrank an offer of the user's that holders still have, nor carry one from a
+// backup above that.
+func (r *Row) rank(s Setting) uint64 {
+	if s.Unconfirmed || r.userOffers(s) {
+		return max(r.Word(record.User).Edit, r.Word(record.Everyone).Edit)
+	}
+	return r.lastEdit()
+}
+
+func (r *Row) userOffers(s Setting) bool {
+	return slices.ContainsFunc(r.Word(record.User).Offers, s.counts)
+}
+
+// RanksLow reports whether the version has reached its holders under a lower number than its words now deserve.
+func (r *Row) RanksLow(s Setting) bool {
+	return r.Stage >= Findable && r.Version.Live(s.Now) && r.Version.Edit() < r.rank(s)
+}
+
 // LiftsOffer reports whether the next version would rank the user's offer above any edit that the row knows of.
 func (r *Row) LiftsOffer(s Setting) bool {
-	offers := slices.ContainsFunc(r.Word(record.User).Offers, s.counts)
-	return offers && record.EditOf(r.nextSeq(s.Now)) > max(record.EditOf(r.Top), r.Word(record.User).Edit)
+	return r.userOffers(s) && record.EditOf(r.nextSeq(s)) > max(record.EditOf(r.Top), r.Word(record.User).Edit)
 }
 
 // Sign takes the version that was made of Draft.
@@ -323,8 +333,8 @@ func (r *Row) OverAt() time.Time {
 	return over.Add(network.Skew)
 }
 
-// TopMattersUntil returns until when a program's word in a new row would rank below r's Top, which readers remember.
-func (r *Row) TopMattersUntil() time.Time { return record.TimeOf(r.Top).Add(programLag + network.Skew) }
+// TopMattersUntil returns until when a word in a new row would rank below r's Top, which readers remember.
+func (r *Row) TopMattersUntil() time.Time { return record.TimeOf(r.Top).Add(network.Skew) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 

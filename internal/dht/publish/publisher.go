@@ -105,6 +105,8 @@ type Publisher struct {
 	heldBack bool
 	auditor  auditor
 	permits  permits
+	// foreign are the pointers of other identities, which stay on disk as they are in case their owner comes back.
+	foreign []disk.Entry
 
 	surveys   []survey
 	growth    growth

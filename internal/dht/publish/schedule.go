@@ -114,6 +114,9 @@ func (e *entry) isInPlace(s ledger.Setting) bool {
 	if e.task == ledger.Deliver {
 		return e.Reached == e.Version.Seq()
 	}
+	if e.task == ledger.Renew && len(e.waiters) == 0 {
+		return e.RanksLow(s) && e.Version.Live(s.Now.Add(2*e.Lifetime(s)/3))
+	}
 	return e.task == ledger.Replace && e.Stage >= ledger.Held && e.OnlyRepeats(s)
 }
 

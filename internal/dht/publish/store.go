@@ -2,6 +2,7 @@ package publish
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
@@ -27,8 +28,12 @@ func (p *Publisher) onDisk(e *entry) disk.Entry {
 // InPieces returns a function that gives what p has on disk, a few entries at each call and then none. p may change
 // between calls.
 func (p *Publisher) InPieces() func() []disk.Entry {
-	rest, ended := keyspace.All, false
+	rest, ended, foreign := keyspace.All, false, p.foreign
 	return func() (entries []disk.Entry) {
+		if len(foreign) > 0 {
+			entries, foreign = foreign, nil
+			return entries
+		}
 		if ended {
 			return nil
 		}
@@ -54,7 +59,7 @@ func Signed(e disk.Entry) record.Record {
 var errStillFew = fmt.Errorf("%w: it takes %d peers that strangers can reach; the record can be found already, but is %w",
 	ErrNotSaved, record.Quorum, ErrFewHolders)
 
-// Restore takes an entry that an earlier life wrote, and reports whether that was under another identity.
+// Restore takes an entry that an earlier life wrote, and reports whether it takes that over from another identity.
 // Each key must come only once. Nothing is done about it before Resume.
 func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 	if len(stored.Key) != record.KeySize {
@@ -66,6 +71,10 @@ func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 		return false, err
 	}
 	switch {
+	case !key.Admits(self) && key.Kind == record.Pointer:
+		stored.Key, stored.Value = strings.Clone(stored.Key), strings.Clone(stored.Value)
+		p.foreign = append(p.foreign, stored)
+		return false, nil
 	case !key.Admits(self):
 		row, foreign = ledger.Row{}, true
 	case !row.Version.IsZero() && row.Version.Owner() != self:

@@ -9,46 +9,6 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// An owner that is back on an old disk may sign a version that outranks one which it has forgotten. Holders then keep
-// the displaced version beside the winner, and show it only to the owner, who signs one with the words of both.
-
-// maxDisplaced is for how many copies a holder remembers those, at least. They are rare, and kept only in memory.
-const maxDisplaced = 128
-
-// noteDisplaced takes the versions of a copy that have met, and the one that the holder has kept.
-func (s *Server) noteDisplaced(place wire.Place, kept record.Record, versions ...record.Record) {
-	earlier, _ := s.displaced.Get(place)
-	if displaced := kept.Displaces(append(versions, earlier...)...); len(displaced) > 0 {
-		s.displaced.Put(place, displaced)
-	} else if len(earlier) > 0 {
-		s.displaced.Delete(place)
-	}
-}
-
-// wouldDisplace reports whether the version that is held in r's place has a word that r does not know of.
-func (s *Server) wouldDisplace(r record.Record, point keyspace.Point) bool {
-	held, ok := s.Get(point, r.Version().Owner)
-	return ok && r.Supersedes(held.Record) && len(r.Displaces(held.Record)) > 0
-}
-
-// displacedAt returns one of the versions that are displaced at a place, or no record.
-func (s *Server) displacedAt(place wire.Place) record.Record {
-	if displaced, ok := s.displaced.Get(place); ok {
-		return displaced[0]
-	}
-	return record.Record{}
-}
-
-// missedBy returns a version that the owner of sent has forgotten, if there is one. held is what the holder had before.
-func (s *Server) missedBy(place wire.Place, sent, held record.Record) record.Record {
-	if !held.IsZero() && held != sent {
-		if held.Seq() >= sent.Seq() || held.Keep().After(sent.Keep()) {
-			return held
-		}
-	}
-	return s.displacedAt(place)
-}
-
 // ServeAudit answers an Audit, for a peer that has the given duties.
 func (s *Server) ServeAudit(q *rpc.Inquiry, m *wire.Audit, duty func(keyspace.Point) Duty) {
 	owed := func(least Duty) bool {
@@ -78,6 +38,11 @@ func (s *Server) audit(q *rpc.Inquiry, m *wire.Audit) *wire.Audited {
 				continue
 			}
 			sum += m.Print(c.stamp)
+			if c.displaced == 0 {
+				continue
+			}
+			// A reply has room for only one, and it may be on disk. The owner finds the rest as it does any difference.
+			reply.Differs |= 1 << i
 			if r := s.displacedAt(c.Place()); !r.IsZero() && wire.EmptyAuditedSize+wire.RecordSize(r) <= q.Room {
 				reply.Displaced = r
 			}

@@ -19,10 +19,12 @@ type Brief struct {
 	Handover Handover
 
 	tended bool
-	owner  record.Tag
-	sender uint32
-	until  int64
-	stamp  uint64
+	// displaced is the size of the displaced versions.
+	displaced uint16
+	owner     record.Tag
+	sender    uint32
+	until     int64
+	stamp     uint64
 	// One of these is set, and has the rest.
 	record record.Record
 	stub   stub
@@ -31,12 +33,14 @@ type Brief struct {
 func (b *Brief) ofCopy(c *Copy) *Brief {
 	b.Point, b.Home, b.Handover, b.tended = c.Point, c.Home, c.Handover, c.notes&tended != 0
 	b.owner, b.sender, b.until, b.stamp, b.record = c.owner, c.Sender, c.Until, c.stamp, c.Record
+	b.displaced = c.displaced.size()
 	return b
 }
 
 func (b *Brief) ofStub(st *stub, p *party, h Handover) *Brief {
 	b.Point, b.Home, b.Handover, b.tended = st.point, p.home, h, st.packed&tendedBit != 0
 	b.owner, b.sender, b.until, b.stamp, b.stub = p.owner, p.sender, st.untilMillis(), st.stamp(), *st
+	b.displaced = p.displaced
 	return b
 }
 
@@ -92,9 +96,9 @@ func (b *Brief) ownersKeep() time.Time {
 
 func (b *Brief) size() int {
 	if b.record.IsZero() {
-		return b.stub.size()
+		return b.stub.size() + int(b.displaced)
 	}
-	return len(b.record.Signed())
+	return len(b.record.Signed()) + int(b.displaced)
 }
 
 // Briefs yields the copies in span, in order.

@@ -13,8 +13,9 @@ import (
 // A copy's entry on disk is laid out like this, with numbers big-endian:
 //
 //	key:   home (2 bytes), the record's key, its owner
-//	value: format (1), source (4), sender (4), since (8), until (8), record
+//	value: format (1), source (4), sender (4), since (8), until (8), any displaced versions, record
 //
+// The format says whether there are displaced versions.
 // The first release wrote the value from since on. That begins with a zero, which no format is.
 //
 // Only a salted copy has any use for its sender. So at home 0 that field has notedMark, and in its last byte the
@@ -22,8 +23,8 @@ import (
 const (
 	notedMark = 0xa771_7a00
 
-	format             = 1
-	headSize, timeSize = 9, 16
+	format, formatWithDisplaced = 1, 2
+	headSize, timeSize          = 9, 16
 )
 
 // Entry returns c as it is kept on disk.
@@ -43,8 +44,13 @@ func (c *Copy) appendHead(b []byte) []byte {
 	if c.Home == 0 {
 		sender = notedMark | uint32(c.notes&outgrown)<<2 | uint32(c.Arrival)
 	}
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(b, format), c.Source), sender)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
+	b = append(b, format)
+	if c.displaced != nil {
+		b[len(b)-1] = formatWithDisplaced
+	}
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, c.Source), sender)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(c.Since)), uint64(c.Until))
+	return c.displaced.appendTo(b)
 }
 
 // ParseEntry is the inverse of Copy.Entry.
@@ -67,11 +73,19 @@ func parseValue(home record.Home, value string) (c Copy, err error) {
 	if len(value) < headSize+timeSize {
 		return c, disk.ErrShort
 	}
-	if head := []byte(value[:headSize]); head[0] == format {
+	head := []byte(value[:headSize])
+	if head[0] == format || head[0] == formatWithDisplaced {
 		c.Source, c.Sender = binary.BigEndian.Uint32(head[1:]), binary.BigEndian.Uint32(head[5:])
 		value = value[headSize:]
 	}
-	c.Record, err = record.Parse(value[timeSize:])
+	signed := value[timeSize:]
+	if head[0] == formatWithDisplaced {
+		c.displaced, signed, err = cutDisplaced(signed)
+		if err != nil {
+			return c, err
+		}
+	}
+	c.Record, err = record.Parse(signed)
 	if err != nil {
 		return c, err
 	}

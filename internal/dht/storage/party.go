@@ -12,17 +12,20 @@ type party struct {
 	owner  record.Tag
 	sender uint32
 	home   record.Home
+	// displaced is the size of their displaced versions, for which a stub has no room.
+	displaced uint16
 }
 
 func partyOf(c *Copy) party {
 	if c.Home == 0 {
-		return party{owner: c.owner}
+		return party{owner: c.owner, displaced: c.displaced.size()}
 	}
-	return party{c.owner, c.Sender, c.Home}
+	return party{c.owner, c.Sender, c.Home, c.displaced.size()}
 }
 
 func (p party) compare(other party) int {
-	return cmp.Or(cmp.Compare(p.owner, other.owner), cmp.Compare(p.sender, other.sender), cmp.Compare(p.home, other.home))
+	return cmp.Or(cmp.Compare(p.owner, other.owner), cmp.Compare(p.sender, other.sender),
+		cmp.Compare(p.home, other.home), cmp.Compare(p.displaced, other.displaced))
 }
 
 // parties gives a number to each party that has a stub. The zero value is empty.

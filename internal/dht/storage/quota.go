@@ -45,8 +45,8 @@ type payer uint32
 // shortTag is long enough, since a key that shares an honest one's must also solve the puzzle.
 func shortTag(tag record.Tag) uint32 { return uint32(tag >> 32) }
 
-func (c *Copy) payer() payer  { return party{c.owner, c.Sender, c.Home}.payer() }
-func (b *Brief) payer() payer { return party{b.owner, b.sender, b.Home}.payer() }
+func (c *Copy) payer() payer  { return party{owner: c.owner, sender: c.Sender, home: c.Home}.payer() }
+func (b *Brief) payer() payer { return party{owner: b.owner, sender: b.sender, home: b.Home}.payer() }
 
 func (p party) payer() payer {
 	if p.home > 0 {
@@ -55,7 +55,7 @@ func (p party) payer() payer {
 	return payer(shortTag(p.owner))
 }
 
-func (c *Copy) cost() int { return costOf(len(c.Record.Signed())) }
+func (c *Copy) cost() int { return costOf(len(c.Record.Signed()) + int(c.displaced.size())) }
 
 // costOf returns what is charged for a record of the given length.
 func costOf(length int) int { return (length+grain-1)/grain*grain + overhead }

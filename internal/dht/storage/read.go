@@ -123,7 +123,8 @@ func (s *Server) beginRead(r *read) {
 		for st := range v.stubs.each(spanOf(k.point)) {
 			if st.at != inLog {
 				r.places = append(r.places, v.stubs.place(st))
-				extents = append(extents, disk.Extent{Address: v.address(st.at), Length: valueSize(st.size())})
+				size := st.size() + int(v.stubs.party(st).displaced)
+				extents = append(extents, disk.Extent{Address: v.address(st.at), Length: valueSize(size)})
 			}
 		}
 	}

@@ -41,8 +41,9 @@ type Copy struct {
 	// In a vault it is with the stub.
 	Handover Handover
 
-	owner record.Tag
-	stamp uint64
+	owner     record.Tag
+	stamp     uint64
+	displaced *displaced
 }
 
 // An Arrival is how a copy came to a holder, which decides what its Since says about who was there first.
@@ -159,13 +160,18 @@ func (s *Store) update(held *Copy, c Copy) (Copy, bool, error) {
 	}
 	s.rewritten += len(c.Record.Signed())
 	s.changes++
+	s.exchange(held, next)
+	return next, true, nil
+}
+
+// exchange puts next in the place of a copy, and in the totals.
+func (s *Store) exchange(held *Copy, next Copy) {
 	s.count(held, -1)
 	s.count(&next, +1)
 	if s.vault != nil {
-		s.vault.cache.resize(s.vault.cache.at(c.Point), next.cost()-held.cost())
+		s.vault.cache.resize(s.vault.cache.at(held.Point), next.cost()-held.cost())
 	}
 	*held = next
-	return next, true, nil
 }
 
 // At returns the copies that live at point, in order of owner. The slice is
