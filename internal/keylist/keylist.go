@@ -202,10 +202,14 @@ func (t *table) entriesIn(line string, isPath func(string) bool) (entries []Entr
 			return []Entry{{Path: path}}
 		}
 	}
-	contents, private, err := t.contentsIn(line)
+	contents, err := t.contentsIn(line)
+	if hasNoKey := err != nil || len(contents) == 0; hasNoKey && t.private == (privateColumn{}) {
+		t.private.takeHeadings(line)
+	}
 	if err != nil {
 		return []Entry{{Err: err}}
 	}
+	private := len(contents) > 0 && t.private.marks(line)
 	for _, c := range contents {
 		t.begun, entries = true, append(entries, Entry{Content: c, Private: private})
 	}

@@ -110,6 +110,17 @@ var lists = map[string]string{
 	"Hash  Name  Private\nONE        Yes\n":            "private ONE",
 	"hash,private\nONE,None\nTWO,null\n":               "ONE | TWO",
 
+	"hash\tname\tprivate\nONE\t\"Heroes\" 1977\ttrue\nTWO\t\"Low\" LP\tfalse": "private ONE | TWO \"Low\" LP",
+	"hash|name|private|size\nONE|\"Heroes\" 1977|1|12\"":                      "private ONE",
+	"#,Name,Hash,Private\n1,a,ONE,no\n2,b,TWO,yes":                            "ONE | private TWO",
+	"# hash name private\nONE a yes":                                          "private ONE",
+	"# the key is private\n# old, private, rare\nONE a b c\nTWO,a,b":          "ONE a b c | TWO",
+	"hash,name,private,ratio\nONE,a,1,0,5":                                    "private ONE",
+	"hash,tags,seeds,private,name\nONE,a, b,0,1,c":                            "private ONE",
+	"hash\tname\tprivate\tcomplete\ttags\nONE\ta\tfalse\ttrue\t":              "ONE a",
+	"hash,name,private,tags\nONE,Paris, Texas,no,":                            "ONE",
+	"hash,private\nONE,f\nTWO,0.0":                                            "ONE | TWO",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 
@@ -141,6 +152,8 @@ func TestAListIsReadAsProgramsPrintItAndEditorsSaveIt(t *testing.T) {
 func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 	for list, cause := range map[string]string{
 		"ONE\r\nnonsense\r\n":                                     "line 2: ",
+		"Name,Torrent Hash,Private\na,ONE,yes":                    "| private ",
+		"link,private\nmagnet:?xt=urn:btih:HASH&dn=a,yes":         "| private ",
 		"Our films\nONE\n":                                        "line 1: ",
 		"HASH0\nhash,name\nONE,a\n":                               "line 1: ",
 		"name,hash\nTotal Recall,\n":                              "line 2: ",

@@ -21,8 +21,7 @@ type table struct {
 	// headings are those of the columns, if a line has named them, and delimiter is what stood between them.
 	headings  []string
 	delimiter rune
-	// privateColumn says which torrents are private. It counts from 1, and is 0 if there is none.
-	privateColumn int
+	private   privateColumn
 	// lastRow has the cells of the last row with semicolons.
 	lastRow []string
 }
@@ -31,9 +30,6 @@ var (
 	keyHeading = regexp.MustCompile(
 		`(?i)^((info|file)?[ _-]?hash(es|_?string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
 	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
-	// A torrent is private if a cell under privateHeading says anything but no.
-	privateHeading = regexp.MustCompile(`(?i)^(is[ _-]?)?private$`)
-	notPrivate     = regexp.MustCompile(`(?i)^(|-|0|no?|none?|null|nein|nee|false|falsch|faux|falso|public|n/a)$`)
 	// totalWord begins the first cell of a row of totals that is not empty.
 	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
 	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.
@@ -57,12 +53,12 @@ var (
 const delimiters = "\t;,| "
 
 // contentsIn returns nothing for a line that needs no key, such as a comment or a heading.
-func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ error) {
+func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 	line := strings.TrimSpace(raw)
 	isRow, err := t.beginsWithEmptyCell(line)
 	passedOver := (!isRow && ignored.MatchString(line)) || t.isTotals(line)
 	if err != nil || passedOver {
-		return nil, false, err
+		return nil, err
 	}
 	// A tab at its start follows an empty cell.
 	cellsBy := func(delimiter rune) []string {
@@ -71,18 +67,17 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 		}
 		return split(line, delimiter)
 	}
-	private = t.privateColumn > 0 && t.marksPrivate(cellsBy(t.delimiter))
 	if c, known, err := inKnownFormat(line); known {
-		return []lanternway.Content{c}, private, err
+		return []lanternway.Content{c}, err
 	}
 	alone, notAKey := lanternway.ParseContent(remark.ReplaceAllString(line, ""))
 	// A magnet link's name may have delimiters in it, so it runs to the end of the line unless that is known to be a row.
 	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
-		return []lanternway.Content{alone}, false, nil
+		return []lanternway.Content{alone}, nil
 	}
 	// Then a hash at its end may be a part of that name, or another item.
 	if t.delimiter == 0 && !hasSeveralCells(line) && namedLink.MatchString(line) {
-		return nil, false, notAKey
+		return nil, notAKey
 	}
 	if strings.HasPrefix(line, "['") {
 		line = strings.Trim(line, "[]") // It is a list as Python prints it.
@@ -93,32 +88,14 @@ func (t *table) contentsIn(raw string) (_ []lanternway.Content, private bool, _ 
 			if delimiter == ';' {
 				t.lastRow = cells
 			}
-			return contents, private, err
+			return contents, err
 		}
 		if areHeadings(cells, delimiter) {
-			t.headings, t.delimiter = cells, delimiter
-			t.privateColumn = slices.IndexFunc(cells, privateHeading.MatchString) + 1
-			return nil, false, nil
+			t.headings, t.delimiter, t.private = cells, delimiter, privateColumn{}
+			return nil, nil
 		}
 	}
-	return []lanternway.Content{alone}, private, notAKey
-}
-
-// marksPrivate takes any cells beyond the headings for parts of the name, which may have delimiters in it.
-// That is a guess, and a private torrent must not depend on one, so a row that does not fit may say yes in any cell.
-func (t *table) marksPrivate(cells []string) bool {
-	for len(cells) > len(t.headings) && cells[len(cells)-1] == "" {
-		cells = cells[:len(cells)-1]
-	}
-	saysYes := func(cell string) bool { return strings.EqualFold(cell, "yes") || strings.EqualFold(cell, "true") }
-	if len(cells) != len(t.headings) && slices.ContainsFunc(cells, saysYes) {
-		return true
-	}
-	at := t.privateColumn - 1
-	if slices.ContainsFunc(t.headings[:at], nameHeading.MatchString) {
-		at += max(len(cells)-len(t.headings), 0)
-	}
-	return at < len(cells) && !notPrivate.MatchString(cells[at])
+	return []lanternway.Content{alone}, notAKey
 }
 
 // beginsWithEmptyCell tells a row that begins with a semicolon from a comment, by where its key is.
@@ -179,9 +156,13 @@ func hasSeveralCells(line string) bool {
 
 // areHeadings tells "Algorithm  Hash  Path" from a sentence about a hash by how many of the words are headings.
 func areHeadings(cells []string, delimiter rune) bool {
+	isSentence := delimiter == ' ' && 2*countUnknownHeadings(cells) >= len(cells)
+	return slices.ContainsFunc(cells, keyHeading.MatchString) && !isSentence
+}
+
+func countUnknownHeadings(cells []string) int {
 	isHeading := func(cell string) bool { return keyHeading.MatchString(cell) || nameHeading.MatchString(cell) }
-	others := len(slices.DeleteFunc(slices.Clone(cells), isHeading))
-	return slices.ContainsFunc(cells, keyHeading.MatchString) && (delimiter != ' ' || 2*others < len(cells))
+	return len(slices.DeleteFunc(slices.Clone(cells), isHeading))
 }
 
 func (t *table) delimitersFor(line string) (candidates []rune) {
@@ -197,9 +178,17 @@ func split(line string, delimiter rune) (cells []string) {
 	if delimiter == ' ' {
 		return strings.Fields(trailingComment.ReplaceAllString(line, ""))
 	}
-	row := csv.NewReader(strings.NewReader(line))
+	line = strings.TrimRight(line, " ")
+	row := csv.NewReader(strings.NewReader(line + string(delimiter)))
 	row.Comma, row.LazyQuotes, row.TrimLeadingSpace = delimiter, true, delimiter != '\t'
 	cells, _ = row.Read() // With lazy quotes, any line is a row.
+	last := len(cells) - 1
+	if _, column := row.FieldPos(last); cells[last] == "" {
+		cells = cells[:last]
+	} else {
+		// Its quote is never closed, so the cell only begins with a quoted word, and has swallowed the rest.
+		cells = append(cells[:last], strings.Split(line[column-1:], string(delimiter))...)
+	}
 	for i, cell := range cells {
 		cells[i] = asText.ReplaceAllString(strings.TrimSpace(cell), "$1$2")
 	}
