@@ -53,7 +53,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [T5: a failed call for once took a pointer's readers back](publishing/t5-pointer-goes-back.md)
 - [T6: migration guessed wrongly what an offer was](publishing/t6-migration-guesses.md)
 - [T7: audits stalled before they had mended a library](publishing/t7-audits-stall.md)
-- [T9: three ways in which a restored owner still loses a word (open, with T10 and T11)](publishing/t9-restores-that-still-lose.md)
+- [T9: after a lost disk, a program's record was hidden from earlier readers](publishing/t9-program-ranks-below-marks.md)
 - [X: a failed PUT for once could stand under one hash of a hybrid torrent](publishing/x-hybrid-once-half-made.md)
 - [X: an owner with only IPv6 never saved some keys](publishing/x-ipv6-owner-never-saves.md)
 - [P1: after a restore from a backup, a list was called saved and nothing was sent](publishing/p1-old-disk-trusted.md)
