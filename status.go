@@ -87,8 +87,8 @@ type Status struct {
 // Network, or speak an Older or a Newer version of the protocol. None of that can be proved, so the node acts on none of it.
 type Objections = members.Objections
 
-// An Introduction is a newcomer's doubt that the few peers who answer it are the whole network. It lasts for the time Left at most, in
-// which the node calls nothing saved. If it lists far fewer members than its link Expected it is also Blind, and its lookups time out.
+// An Introduction is a newcomer's doubt that the few peers who answer it are the whole network. While it is Waiting,
+// the node calls nothing saved. If it lists far fewer members than its link Expected it is also Blind, and its lookups time out.
 type Introduction = members.Introduction
 
 // A Role is the part that a node plays.

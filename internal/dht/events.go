@@ -217,6 +217,18 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	p.repairer.Heard()
 }
 
+// missed takes a peer that has let a request go unanswered. If it is a member that was also found on the LAN, it is tried there too.
+func (p *Peer) missed(c wire.Contact) {
+	p.table.Missed(c)
+	nearby, found := p.roll.book.Nearby(c.Key)
+	if !found || nearby == c.Addr {
+		return
+	}
+	if listed, _ := p.roll.ContactAt(c.Position); listed == c {
+		p.ep.Detour(c.Addr, nearby)
+	}
+}
+
 // signed marks the peer's own new versions. Once they are on disk they replace any copies that it holds, since it
 // may be outside their home and yet the last member left.
 func (p *Peer) signed(versions []record.Record, done func(error)) {

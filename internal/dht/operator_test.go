@@ -3,13 +3,11 @@
 package dht
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -69,5 +67,7 @@ func TestAFoundersSecondMachineWorksWithoutAHairpin(t *testing.T) {
 	if w.run(2 * time.Minute); laptop.Role() != Client {
 		t.Fatalf("it is %v", laptop.Role())
 	}
-	knownbug.Shows(t, "S7", errors.Is(laptop.find(content(0)).Err, ErrTimedOut), "its lookups time out")
+	laptop.expect(content(0))
+	founder.await(founder.Publish(founder.clock(), provide(0)))
+	laptop.expect(content(0), founder.publisher.Latest(content(0)))
 }

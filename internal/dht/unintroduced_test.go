@@ -102,3 +102,28 @@ func TestANewcomerWithoutACountWorksThoughOneOfSixBootstrapPeersLeftLongAgo(t *t
 	w.run(time.Minute)
 	knownbug.Shows(t, "S10", errors.Is(n.find(content(0)).Err, publish.ErrUnintroduced), "its lookups time out")
 }
+
+func TestANewcomerThatHasWaitedForHoursHearsOutItsOneHonestBootstrapPeer(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	n := w.invite(0, slices.Concat(mainland[2:3], w.nodes[len(mainland):][:3]))()
+	w.run(3 * time.Hour)
+	mainland[2].startWith(mainland[9].contact)
+	for began := w.now; n.Status(w.now).Introduction.Blind; w.run(time.Millisecond) {
+		if w.now.Sub(began) > time.Minute {
+			t.Fatal("it has not heard that peer")
+		}
+	}
+	if err := n.find(content(0)).Err; errors.Is(err, ErrNotFound) {
+		t.Error("a saved key was not found")
+	}
+}
+
+func TestNoTimeMakesUpForAShortListAndSilentBootstrapPeers(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	n := outwait(w, w.invite(22, slices.Concat(mainland[:4], w.nodes[len(mainland):][:2])))
+	if r := n.await(n.Publish(n.clock(), provide(1))); !errors.Is(r.Err, publish.ErrUnintroduced) {
+		t.Errorf("a publish gave %v", r.Err)
+	}
+}

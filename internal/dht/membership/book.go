@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Book struct {
 	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
+	// doubted is when it last had not been, or else when it started.
+	doubted time.Time
 	// accounted says that each given peer has answered, or has been listed.
 	accounted bool
 	// returned says that it was introduced in an earlier life.
@@ -63,7 +66,7 @@ type Book struct {
 // NewBook returns a Book with the bootstrap peers, whose positions need not be known. Founders
 // are those that the whole community vouches for.
 func NewBook(e *env.Env, members *Members, given []wire.Contact, founders []identity.Key) *Book {
-	b := &Book{env: e, members: members, founders: founders, started: e.Now()}
+	b := &Book{env: e, members: members, founders: founders, started: e.Now(), doubted: e.Now()}
 	b.SetGiven(given)
 	return b
 }
@@ -99,6 +102,15 @@ func (b *Book) noteReached() {
 
 // Name takes the bootstrap peers that are given by name. They count as given, and as silent, before their addresses are known.
 func (b *Book) Name(keys []identity.Key) { b.named = keys }
+
+// Nearby draws one of the addresses at which a peer has been found on the LAN.
+func (b *Book) Nearby(key identity.Key) (netip.AddrPort, bool) {
+	found := slices.DeleteFunc(slices.Clone(b.nearby), func(c wire.Contact) bool { return c.Key != key })
+	if len(found) == 0 {
+		return netip.AddrPort{}, false
+	}
+	return found[b.env.Rand.IntN(len(found))].Addr, true
+}
 
 // Seeds returns up to n of the members of our zone that joining found.
 func (b *Book) Seeds(n int) []wire.Contact { return b.sample(b.seeds, n) }

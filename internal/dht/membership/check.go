@@ -147,7 +147,7 @@ func (j *Joiner) suspect(size float64) { j.suspected = cmp.Or(j.suspected, size)
 // noticeRescue calls Rescued if the lists have since become half as long again, by whatever way.
 func (j *Joiner) noticeRescue() {
 	m := j.members
-	if j.env.Since(j.book.started) > introductionTime+youngFor {
+	if j.book.settledFor() > guidedFor+youngFor {
 		j.suspected = 0
 	}
 	if j.suspected > 0 && m.passes() == FullPasses && m.size > j.suspected*3/2+fewNews {

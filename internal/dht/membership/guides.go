@@ -61,7 +61,7 @@ func (b *Book) Told(by identity.Key, size float64) {
 
 // Guides returns the bootstrap peers that have yet to be heard out.
 func (b *Book) Guides() (guides []Guide) {
-	if b.env.Since(b.started) > introductionTime {
+	if b.settledFor() > guidedFor {
 		return nil
 	}
 	awaitsSilent := b.awaitsSilent()
@@ -150,7 +150,7 @@ func (m *Members) thinnestPart(size float64) (thinnest keyspace.Range, members i
 
 // longSilent returns the silent bootstrap peers of a peer that is no longer young, if no voucher has answered.
 func (b *Book) longSilent() []wire.Contact {
-	if b.env.Since(b.started) > introductionTime || b.heardVoucher() {
+	if b.settledFor() > guidedFor || b.heardVoucher() {
 		return nil
 	}
 	silent := slices.DeleteFunc(slices.Clone(b.given), func(c wire.Contact) bool { return !b.answered[c.Key].silent() })

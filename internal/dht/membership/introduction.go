@@ -18,9 +18,9 @@ import (
 const (
 	// enoughGiven is so many given peers that they are seldom all Sybils. An invitation has at least as many.
 	enoughGiven = 6
-	// A newcomer stops waiting for its given peers after running for introductionTime, which is as long as the far side of a partition is remembered.
-	// No time makes up for a list that is too short, since Sybils can wait as well as it can.
-	introductionTime = lapsedFor
+	// A peer goes on hearing out its given peers for guidedFor after it has been introduced, which is as long as the far
+	// side of a partition is remembered. No time introduces it, since Sybils can wait as well as it can.
+	guidedFor = lapsedFor
 	// In a network of fewer than leastExpected members, Plenty of them are too few to tell Sybils by.
 	leastExpected = HomeSize * 2 / 3
 	// Half of a small community may switch off for the night. A network of largeNetwork members seldom shrinks so far,
@@ -32,12 +32,12 @@ const (
 
 // An Introduction is what a newcomer is waiting for. The zero value is nothing.
 type Introduction struct {
-	// Left is how long it will wait at most, unless it is Blind.
-	Left time.Duration
+	// Waiting says that it calls nothing saved.
+	Waiting bool
 	// Expected is how many members its link speaks of, or 0 if it does not say.
 	Expected int
-	// Blind says that it trusts no lookup: it lists too few of those, or has no count and misses
-	// a bootstrap peer. Otherwise it only calls nothing saved.
+	// Blind says that it also trusts no lookup: it lists too few of those, or has no count and misses
+	// a bootstrap peer.
 	Blind bool
 }
 
@@ -125,7 +125,7 @@ func (b *Book) Outside() bool { return len(b.links) == 0 && b.Doubt().Short }
 
 // unproven reports whether all that the peer has seen of a large network could be Sybils who are islandShare of it.
 func (b *Book) unproven() bool {
-	if b.expected < largeNetwork || b.heardVoucher() || b.waited() > introductionTime {
+	if b.expected < largeNetwork || b.heardVoucher() {
 		return false
 	}
 	if b.denseSlice && !b.ofAge() {
@@ -162,24 +162,28 @@ func (b *Book) ofAge() bool { return b.members.Zone.passes == FullPasses }
 
 // Introduction returns what the peer is waiting for.
 func (b *Book) Introduction() Introduction {
-	switch {
-	case b.Doubt().Short:
-		return Introduction{Expected: int(b.expected), Blind: true}
-	case !b.Introduced():
-		return Introduction{Left: introductionTime - b.waited(), Expected: int(b.expected)}
+	blind := b.Doubt().Short
+	if !blind && b.Introduced() {
+		return Introduction{}
 	}
-	return Introduction{}
+	return Introduction{Waiting: true, Expected: int(b.expected), Blind: blind}
 }
 
 // settle reports whether the peer has been introduced for good.
 func (b *Book) settle() bool {
 	if !b.settled {
-		patient := len(b.answered) > 0 && b.halfAnswered() || b.waited() > introductionTime
-		uncounted := b.expected < leastExpected && patient && !b.missesGiven()
-		counted := b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || (patient && b.shrunk()))
-		b.settled = b.vouchedFor() || uncounted || counted
+		answered := len(b.answered) > 0 && b.halfAnswered()
+		uncounted := b.expected < leastExpected && answered && !b.missesGiven()
+		counted := b.expected > 0 && b.ofAge() && (b.lists(plausibleShare) || (answered && b.shrunk()))
+		b.settled, b.doubted = b.vouchedFor() || uncounted || counted, b.env.Now()
 	}
 	return b.settled
+}
+
+// settledFor returns for how much of this life the peer has been introduced for good.
+func (b *Book) settledFor() time.Duration {
+	b.settle()
+	return b.env.Since(b.doubted)
 }
 
 // missesGiven reports whether a peer without a count to go by has a given peer that it can find no trace of. That one

@@ -214,6 +214,9 @@ func (m *Monitor) AtHome(addr netip.AddrPort) bool {
 }
 
 func (m *Monitor) sharesLine(addr netip.AddrPort) bool {
+	if m.ep.Detoured(addr) {
+		return true
+	}
 	line, err := addr.Addr().Prefix(min(addr.Addr().BitLen(), 64))
 	ours := func(own netip.AddrPort) bool { return line.Contains(own.Addr()) }
 	return err == nil && (ours(m.families[wire.IPOf(addr)].public) || slices.ContainsFunc(m.local.all, ours))

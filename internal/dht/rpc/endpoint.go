@@ -60,6 +60,7 @@ type Endpoint struct {
 	// unraised has the key prefixes of the peers whose last reply lacked the work of a raise.
 	unraised recent.Map[uint64, struct{}]
 	mute     recent.Map[uint64, muteHost]
+	detours  recent.Map[netip.AddrPort, netip.AddrPort]
 	// Every request is charged to gate. Those with a pass are to proven too, and either may admit them.
 	gate, proven Gate
 	// pending are the requests that are out, and mostPending is how many that map has grown to hold.
@@ -96,6 +97,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 		unraised: recent.New[uint64, struct{}](History),
 		Liar:     func(keyspace.Point) bool { return false }, late: recent.New[keyspace.Point, struct{}](latePeers),
 	}
+	ep.detours = recent.New[netip.AddrPort, netip.AddrPort](maxDetours)
 	ep.mute = recent.New[uint64, muteHost](muteHosts)
 	ep.Remeasure, ep.tableJob = func() {}, &Job{Purpose: wire.ForTable}
 	ep.tickets = recent.New[wire.Contact, heldTicket](heldTickets)
@@ -118,6 +120,7 @@ func (ep *Endpoint) Takes(bytes int) time.Duration { return ep.uplink.Takes(byte
 
 // Receive takes a datagram, which it does not keep.
 func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
+	ep.detours.Delete(from)
 	h, err := ep.codec.Peek(datagram)
 	switch {
 	case err != nil:
@@ -168,6 +171,9 @@ func (ep *Endpoint) send(packet *wire.Packet, to identity.Key, from netip.Addr, 
 	_, knock := packet.Body.(*wire.Knock)
 	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock, from}) {
 		return 0
+	}
+	if nearby, ok := ep.detours.Get(packet.To); ok && !knock {
+		ep.emit(Datagram{To: nearby, Data: append(ep.out.Spare(), data...), Purpose: packet.Purpose})
 	}
 	return len(data)
 }

@@ -143,13 +143,13 @@ func notJoined(p patient) *Finding {
 
 func unintroduced(p patient) *Finding {
 	in := p.Introduction
-	if in.Left <= 0 && !in.Blind || p.Role == lanternway.Joining || p.cutOff() {
+	if !in.Waiting || p.Role == lanternway.Joining || p.cutOff() {
 		return nil
 	}
 	f := &Finding{
 		"unintroduced", levelWarning, "Not sure that this is the whole network",
 		"Most of the peers in this node's link do not answer, and the rest might be hiding the network from it. So it calls nothing saved yet.",
-		fmt.Sprintf("Ask a member for a new link, and start the node with it. Otherwise it will accept what it sees after running for %d more minutes.", int(in.Left.Minutes())+1),
+		"Ask a member for a new link, and start the node with it. Otherwise it waits until more of those peers answer, or more members are on.",
 	}
 	if in.Blind && in.Expected == 0 {
 		f.Level, f.Detail = levelProblem, "One of this node's bootstrap peers does not answer, and the others do not list it. "+

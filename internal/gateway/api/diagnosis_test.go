@@ -73,10 +73,10 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers", "stopped answering", func(p *patient) { p.Unheard, p.Unsaved = time.Minute, 100 }},
 		{"no-peers", "Nobody else", func(p *patient) { p.Unheard, p.BootstrapPeers, p.Contacts, p.NetworkSize = time.Minute, 0, 0, 1 }},
 		{"no-peers", "stopped answering", func(p *patient) { p.Unheard, p.BootstrapPeers, p.KnowsOthers = time.Minute, 0, true }},
-		{"serving unintroduced", "calls nothing saved yet", func(p *patient) { p.Introduction.Left = time.Hour }},
-		{"serving unintroduced", "do not list it", func(p *patient) { p.Introduction.Blind = true }},
+		{"serving unintroduced", "calls nothing saved yet", func(p *patient) { p.Introduction.Waiting = true }},
+		{"serving unintroduced", "do not list it", func(p *patient) { p.Introduction.Waiting, p.Introduction.Blind = true, true }},
 		{"serving unintroduced", "speaks of 90000", func(p *patient) {
-			p.Introduction = lanternway.Introduction{Expected: 90000, Blind: true}
+			p.Introduction = lanternway.Introduction{Waiting: true, Expected: 90000, Blind: true}
 		}},
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
 		{"serving lapsed", "3 of this node's 100", func(p *patient) { p.Unsaved, p.Lapsed = 3, 3 }},

@@ -1,4 +1,4 @@
-# S7: a moved founder invited to its old address, and its second machine can do nothing (partly fixed)
+# S7: a moved founder invited to its old address, and its second machine could do nothing
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The address on disk was preferred to the machine's own, though nobody had confirmed it. The second machine uses the founder's LAN address only to join and gossip, and takes no reply from it as a sign that its line works.
 
-**Fix.** A node that nobody has reached since its start, and whose machine has another public address, asks for `--host`. No fix for the second machine has been tried.
+**Fix.** A node that nobody has reached since its start, and whose machine has another public address, asks for `--host`.
 
-**Cost.** None was measured.
+Once a member that was also found on the LAN has missed a request, its requests go to both addresses, until something comes from the listed one. Replacing the address would have let anyone on the LAN silence a member, and could have put a private address into lists. Such a member counts as one in the same home, so it does not hide an outage.
 
-**Tests.** `TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` is expected to fail.
+**Cost.** Each request to such a member is sent twice.
+
+**Tests.** `TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` and `running/founders-second-machine-cut-off` show the second machine.
