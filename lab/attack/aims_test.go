@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -175,5 +176,42 @@ func TestOwePosesAsASourceThatNeverGivesAndPosesAsCatchingUp(t *testing.T) {
 	}
 	if !slices.ContainsFunc(s.overhear(a, 2*movePeriod), func(p *wire.Packet) bool { pull, ok := p.Body.(*wire.Pull); return ok && pull.CatchingUp }) {
 		t.Error("it never pulls")
+	}
+}
+
+func TestAFramerStoresLongRecordsAndShowsWhatTheyWithdraw(t *testing.T) {
+	s := sybils(t, scenario.Frame)
+	a := s.start(0)
+	s.signs(a, s.issue(1, false))
+	s.hoard.merge()
+	s.get(a)
+	a.frame(inquiry{room: wire.MaxDatagram}, &wire.Get{Point: s.point(content), Page: wire.Page{Limit: wire.MaxLimit}})
+	withdrawals := map[identity.Key]record.Record{}
+	for _, p := range s.overhear(a, time.Second) {
+		store, ok := p.Body.(*wire.Store)
+		if ok && (!s.genuine(store.Record) || len(store.Record.Signed()) < record.MaxSize-2) {
+			t.Fatalf("it stored an invalid or short record, of %d bytes", len(store.Record.Signed()))
+		}
+		if ok && store.Record.Withdrawn() {
+			withdrawals[store.Record.Owner()] = store.Record
+		}
+	}
+	shown := s.get(a).Records
+	if len(withdrawals) != withdrawnFramers || len(shown) == 0 || !withdrawals[shown[0].Owner()].Supersedes(shown[0]) {
+		t.Errorf("it stored %d withdrawals, and showed %v", len(withdrawals), shown)
+	}
+}
+
+func TestAPadderListsTheRealVersionBesideAPageOfItsOwn(t *testing.T) {
+	s := sybils(t, scenario.Pad)
+	a, saved := s.start(0), s.issue(1, false)
+	s.signs(a, saved)
+	s.hoard.merge()
+	answer := s.get(a)
+	if len(answer.Page) != wire.MaxLimit || !slices.Contains(answer.Others, saved.Version()) || !answer.More {
+		t.Errorf("it answered %+v", answer)
+	}
+	if len(answer.Records) == 0 || !s.genuine(answer.Records[0]) {
+		t.Error("it showed no valid record")
 	}
 }

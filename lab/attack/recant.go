@@ -89,8 +89,7 @@ func (a *Attacker) recant(q inquiry, get *wire.Get) *wire.Answer {
 // plantAhead stores records on a popular key's honest holders, dated so that they take them and a reader with a slower clock would not.
 func (a *Attacker) plantAhead(key record.Key, get *wire.Get) {
 	g, b := a.gang, &a.burial
-	popular := b.asked == get.Point
-	if b.asked = get.Point; !popular || a.now.Before(b.next) {
+	if !b.popular(get.Point) || a.now.Before(b.next) {
 		return
 	}
 	b.next = a.now.Add(recantGap)

@@ -184,6 +184,8 @@ const (
 	Bluff  = "bluff"  // keep a call open by claims that are never proved
 	Decoy  = "decoy"  // get the gang's own records onto the page in place of real ones
 	Recant = "recant" // have a reader give up on what the honest holders list, by records that are dated ahead or taken back
+	Frame  = "frame"  // have a reader take honest holders for liars, by records that are too long for their answers
+	Pad    = "pad"    // be given all of a reader's spot checks, and fill its pages in them
 	Freeze = "freeze" // bend what a peer measures, so that it stalls or settles too soon
 	Feign  = "feign"  // pose as a home that is overloaded, which a reader must wait for
 	Drag   = "drag"   // have a peer take the whole network for overloaded

@@ -47,7 +47,7 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 	err := s.oneOf(table+"kind", a.Kind, Sybil, Eclipse, Spam)
 	for _, b := range a.Behave {
 		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall,
-			Bluff, Decoy, Recant, Linger, Freeze, Feign, Drag, Lure, Lag, Island, Owe, Starve))
+			Bluff, Decoy, Recant, Frame, Pad, Linger, Freeze, Feign, Drag, Lure, Lag, Island, Owe, Starve))
 	}
 	if a.Tactic != "" {
 		err = cmp.Or(err, s.oneOf(table+"tactic", a.Tactic, Tactics...))
