@@ -88,7 +88,8 @@ type Status struct {
 type Objections = members.Objections
 
 // An Introduction is a newcomer's doubt that the few peers who answer it are the whole network. While it is Waiting,
-// the node calls nothing saved. If it lists far fewer members than its link Expected it is also Blind, and its lookups time out.
+// the node calls nothing saved. If it lists far fewer members than its link Expected it is also Blind, and its lookups
+// time out.
 type Introduction = members.Introduction
 
 // A Role is the part that a node plays.

@@ -217,7 +217,8 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	p.repairer.Heard()
 }
 
-// missed takes a peer that has let a request go unanswered. If it is a member that was also found on the LAN, it is tried there too.
+// missed takes a peer that has let a request go unanswered. If it is a member that was also found on the LAN, it is
+// tried there too.
 func (p *Peer) missed(c wire.Contact) {
 	p.table.Missed(c)
 	nearby, found := p.roll.book.Nearby(c.Key)

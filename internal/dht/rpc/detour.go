@@ -3,7 +3,8 @@ package rpc
 import "net/netip"
 
 // Many routers do not pass on what their own LAN sends to their public address. A member in the same home is then
-// reached only at its address on the LAN. Anyone there can claim to be that member, so the listed address is never left out.
+// reached only at its address on the LAN. Anyone there can claim to be that member, so the listed address is never left
+// out.
 
 // maxDetours is more members than share a home.
 const maxDetours = 64
