@@ -59,7 +59,8 @@ func (a *Attacker) storeLongRecords(key record.Key) {
 // signLong returns a valid record in owner's name, which addresses of no meaning fill to the greatest size.
 func (g *Gang) signLong(owner signer, key record.Key, seq uint64, withdrawn bool) record.Record {
 	until := record.TimeOf(seq).Add(decoyLifetime).Truncate(time.Second)
-	claim := record.Claim{Writer: record.User, Edit: record.Millis(record.TimeOf(seq)), Until: until, Addresses: [][]byte{multiaddr(owner.Addr)}}
+	claim := record.Claim{Writer: record.User, Edit: record.Millis(record.TimeOf(seq)), Until: until}
+	claim.Addresses = [][]byte{multiaddr(owner.Addr)}
 	draft := record.Draft{Key: key, Owner: owner.Key, Seq: seq, Expires: until, Keep: until, Withdrawn: withdrawn}
 	for {
 		draft.Claims = []record.Claim{claim}
