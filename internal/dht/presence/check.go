@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/recent"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -21,6 +22,8 @@ const (
 	Limit = 2 * time.Second
 	// A verdict is reused for so long, since one owner often has many keys. At least so many are remembered.
 	verdictLifetime, verdicts = 10 * time.Second, 256
+	// If under leastRate of the polls are answered, the network may be divided. Usually 85% are.
+	leastRate = 2.0 / 3
 )
 
 // A Checker finds out whether other peers are online.
@@ -34,6 +37,10 @@ type Checker struct {
 	table    *routing.Table
 	own      *Beacon
 	verdicts recent.Map[identity.Key, verdict]
+	// moves are heartbeats with other IPs than their owners' records. They outlast any number of other verdicts.
+	moves recent.Map[identity.Key, wire.Heartbeat]
+	// started is when the peer did. What it had been shown before is forgotten.
+	started time.Time
 }
 
 type verdict struct {
@@ -45,9 +52,16 @@ type verdict struct {
 
 // NewChecker returns the Checker of the peer that has the given Beacon.
 func NewChecker(own *Beacon, table *routing.Table) *Checker {
-	never := func() bool { return false }
-	return &Checker{never, own.env, own.ep, own.members, table, own, recent.New[identity.Key, verdict](verdicts)}
+	return &Checker{
+		Doubts: func() bool { return false },
+		env:    own.env, ep: own.ep, members: own.members, table: table, own: own, started: own.env.Now(),
+		verdicts: recent.New[identity.Key, verdict](verdicts),
+		moves:    recent.New[identity.Key, wire.Heartbeat](verdicts),
+	}
 }
+
+// AssumeNewborn is for a peer without an earlier life, which has forgotten nothing.
+func (c *Checker) AssumeNewborn() { c.started = c.started.Add(-Lifetime) }
 
 // lastHeartbeat returns the newest heartbeat of a peer's that is remembered, if any.
 func (c *Checker) lastHeartbeat(key identity.Key) wire.Heartbeat {
@@ -55,7 +69,22 @@ func (c *Checker) lastHeartbeat(key identity.Key) wire.Heartbeat {
 		return c.own.Heartbeat()
 	}
 	v, _ := c.verdicts.Get(key)
-	return v.heartbeat
+	moved, _ := c.moves.Get(key)
+	return newer(v.heartbeat, moved, agreedNow(c.env))
+}
+
+// noteMove keeps the heartbeat that a record is returned with, if that changes its addresses.
+func (c *Checker) noteMove(r record.Record, beat wire.Heartbeat) {
+	if beat.IPs != (record.IPs{}) && !r.IsAt(beat.IPs) {
+		c.moves.Put(r.Owner(), newer(c.lastHeartbeat(r.Owner()), beat, agreedNow(c.env)))
+	}
+}
+
+// suffices reports whether a heartbeat makes it needless to hear the other witnesses. One from before the peer's start
+// does not, since the peer may have been shown a later one then.
+func (c *Checker) suffices(beat wire.Heartbeat) bool {
+	now := agreedNow(c.env)
+	return mayBeLatest(beat, now) && now.Sub(beat.At)+clockError <= c.env.Since(c.started)
 }
 
 // Known returns a peer's state as far as that can be told without asking.
@@ -194,7 +223,7 @@ func (k *check) hear(witness wire.Contact, beat wire.Heartbeat) bool {
 		k.newest = newer(k.newest, beat, now)
 	}
 	switch {
-	case witness.Key == k.peer.Key, genuine && mayBeLatest(beat, now):
+	case witness.Key == k.peer.Key, genuine && k.suffices(beat):
 		return true
 	case !genuine:
 		k.said[witness] = denial
@@ -246,7 +275,7 @@ func (k *check) judge() State {
 		switch {
 		case 2*vouchers > len(list):
 			vouched += l.backers
-		case denials >= k.enoughDenials(len(list)) && denials > vouchers+k.count(list, dated):
+		case k.enoughDeny(denials, len(list)) && denials > vouchers+k.count(list, dated):
 			denied += l.backers
 		}
 	}
@@ -262,13 +291,12 @@ func (k *check) judge() State {
 // mayBeMisled reports whether the quickest members may be all that this peer hears, or all that it lists.
 func (c *Checker) mayBeMisled() bool { return c.ep.Strained() || c.Doubts() }
 
-// enoughDenials returns how many of some witnesses must deny a peer. Where few members answer at all, as on the small
-// side of a partition, a third of them could well be Sybils.
-func (c *Checker) enoughDenials(witnesses int) int {
-	if c.ep.Gauge.ResponseRate() < rpc.Plenty {
-		return (witnesses + 1) / 2
-	}
-	return (witnesses + 2) / 3
+// enoughDeny reports whether so many of a list's witnesses speak for all. Fewer than half could well be Sybils. While
+// many members are silent, the rest must also stand for too few to be a network of their own, with the peer in it.
+func (c *Checker) enoughDeny(denials, witnesses int) bool {
+	unheard := float64(witnesses-denials) / float64(max(witnesses, 1)) * c.members.Size()
+	divided := c.ep.Gauge.ResponseRate() < leastRate && unheard >= record.Quorum
+	return 2*denials >= witnesses && !divided
 }
 
 func (k *check) count(list []wire.Contact, t testimony) int {

@@ -112,7 +112,7 @@ func (s *Search) takeGathered(records []record.Record, gathered *wire.Gathered) 
 		if i < len(gathered.Beats) {
 			beat = gathered.Beats[i].Heartbeat
 		}
-		if mayBeLatest(beat, agreedNow(s.env)) && Verify(s.env, r.Owner(), beat) {
+		if s.suffices(beat) && Verify(s.env, r.Owner(), beat) {
 			s.conclude(r.Owner(), Online, beat)
 			s.learn(r.Owner(), Online)
 		} else {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -84,7 +83,9 @@ func TestAReplayDoesNotTakeBackAMoveAfterARestart(t *testing.T) {
 		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
 	}
 	s.members[0].Lag = 200 * time.Millisecond
-	knownbug.Shows(t, "Q8", s.locate() == oldHome, "the reader went back to the old address")
+	if s.locate() != newHome {
+		t.Error("the reader has gone back to the old address")
+	}
 }
 
 func TestAWitnessCannotPutAnAddressIntoAHeartbeat(t *testing.T) {
@@ -124,5 +125,29 @@ func TestAddressesAreAtTheIPsThatWereSignedLast(t *testing.T) {
 		if !slices.EqualFunc(got, want, slices.Equal) {
 			t.Errorf("when %s, the addresses are %v", name, got)
 		}
+	}
+}
+
+func TestAReplayDoesNotTakeBackAMoveAfterManyOtherChecks(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := s.move()
+	r, err := record.Draft{
+		Key: record.AddressOf(s.owner.Key), Owner: s.owner.Key, Seq: record.SeqAt(last.At), IPs: oldHome,
+		Expires: last.At.Add(time.Hour), Keep: last.At.Add(time.Hour), Addresses: [][]byte{{0x04, 0, 0, 0, 0}},
+	}.Sign(s.owner.Env.Network, s.owner.Env.Keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Advance(4 * time.Second)
+	s.locate()
+	s.checker.noteMove(r, s.checker.lastHeartbeat(s.owner.Key))
+	for _, other := range s.Scatter(3*verdicts, rpctest.Anywhere) {
+		s.checker.conclude(other.Key, Gone, wire.Heartbeat{})
+	}
+	for _, liar := range s.members {
+		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
+	}
+	if s.locate() != newHome {
+		t.Error("the reader has gone back to the old address")
 	}
 }

@@ -333,3 +333,29 @@ func TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline(t *testing.T) {
 	s.reader.Endpoint.Gauge.Assume()
 	s.expect(t, Unknown)
 }
+
+// The polls know nothing yet in the first seconds of an overload.
+func TestAMinorityOfQuickWitnessesMakesNobodyOffline(t *testing.T) {
+	s := newScene(300, 0, false)
+	deny(s.members[:Witnesses/2-1])
+	for _, honest := range s.members[Witnesses/2-1:] {
+		honest.Lag = 3 * time.Second
+	}
+	s.expect(t, Unknown)
+}
+
+func TestAnOwnerBeyondAPartitionIsNotOffline(t *testing.T) {
+	s := newScene(300, 0, false)
+	for i, member := range s.members[:2*Witnesses] {
+		member.Serve = rpctest.Always(&wire.Seen{})
+		if i%5 >= 3 {
+			member.Serve = rpctest.Silent
+		}
+	}
+	gauge := &s.reader.Endpoint.Gauge
+	for i := range rpc.History {
+		gauge.AssumePoll(rpctest.RoundTrip, i%5 < 3)
+	}
+	gauge.Assume()
+	s.expect(t, Unknown)
+}

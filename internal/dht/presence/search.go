@@ -273,6 +273,7 @@ func (s *Search) answer() {
 		slices.SortStableFunc(a.Records, func(x, y record.Record) int { return s.overdue(x) - s.overdue(y) })
 	}
 	for _, r := range a.Records {
+		s.noteMove(r, s.beats[r.Owner()])
 		if at := s.seen[r.Owner()]; s.online(r) && (found.FirstOnline.IsZero() || at.Before(found.FirstOnline)) {
 			found.FirstOnline = at
 		}

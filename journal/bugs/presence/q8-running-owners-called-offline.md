@@ -10,6 +10,6 @@
 
 **Cost.** Owners who have left are shown as unknown to a newcomer until its lists are of age. Going only by its doubt about the network's size was tried first, and did not help, since an answer from the link's maker ends that.
 
-**What is left.** A reader that has restarted can be taken back to an owner's old address by a replayed heartbeat, for 40 s after the move.
+**What was left** is in the pages on [a third of the witnesses](q8-a-third-of-the-witnesses.md) and on [replays](q8-replay-takes-back-a-move.md).
 
 **Tests.** `TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline` in `presence`, and `TestABlockedOwnerWhoIsOnlineDoesNotEndTheSearchForOne` in `internal/dht`.
