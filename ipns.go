@@ -1,6 +1,7 @@
 package lanternway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,10 @@ var ErrSuperseded = errors.New("the name has a newer record")
 // FindIPNS returns the newest IPNS record of the name that is made of the given Ed25519 key. The record is signed by
 // that key and has not expired. Its sequence number is no lower than any that n has seen, across restarts too.
 func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
-	copies, err := n.copiesOf(ctx, name)
-	if err != nil {
-		return nil, err
+	copies, doubt := n.copiesOf(ctx, name)
+	// If the holders who answer have shown all that they have, one survivor must be enough, as for any other record.
+	if doubt != nil && !errors.Is(doubt, dht.ErrUnsure) {
+		return nil, doubt
 	}
 	var newest ipns.Record
 	var encoded []byte
@@ -32,11 +34,11 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 		}
 	}
 	if encoded == nil {
-		return nil, ErrNotFound
+		return nil, cmp.Or(doubt, ErrNotFound)
 	}
 	switch err := n.markIPNS(name, newest); {
 	case errors.Is(err, ErrSuperseded):
-		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+		return nil, cmp.Or(doubt, fmt.Errorf("%w: %w", ErrNotFound, err))
 	case err != nil:
 		return nil, err
 	}
@@ -44,7 +46,7 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 }
 
 // copiesOf returns all the different IPNS records that owners carry under a name. Any member may repeat an old version,
-// and the newest may be on the last page, so a part of them is no answer.
+// and the newest may be on the last page, so a part of them comes with an error.
 func (n *Node) copiesOf(ctx context.Context, name identity.Key) (map[string]bool, error) {
 	// The core ends the first page by this deadline itself, and can say why.
 	later, cancel := context.WithTimeout(ctx, dht.LookupTime)
@@ -55,12 +57,8 @@ func (n *Node) copiesOf(ctx context.Context, name identity.Key) (map[string]bool
 		if err != nil && within.Err() != nil && ctx.Err() == nil {
 			err = fmt.Errorf("%w: the name has more copies than could be read", ErrTimedOut)
 		}
-		// The holders who answer have shown all that they have. One survivor must be enough, as for any other record.
-		if errors.Is(err, dht.ErrUnsure) && len(copies) > 0 {
-			return copies, nil
-		}
 		if err != nil {
-			return nil, err
+			return copies, err
 		}
 		for _, r := range answer.Records {
 			copies[r.Value] = true

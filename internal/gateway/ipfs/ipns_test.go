@@ -63,3 +63,35 @@ func TestMembersWhoRepeatAnOldVersionNeitherBuryANameNorRollItBack(t *testing.T)
 		t.Errorf("after a restart, got %q, %v", got, err)
 	}
 }
+
+// A founder that starts with its identity and no store is unsure of every key.
+func TestAnOldCopyAmongUnsureHoldersDoesNotMakeANameNotFound(t *testing.T) {
+	config := lanternway.Config{Dir: t.TempDir(), Network: lanternway.NewDevnet(), Listen: "127.0.0.1:0"}
+	start := func() *lanternway.Node {
+		n, err := lanternway.Start(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	if err := errors.Join(start().Close(), os.RemoveAll(filepath.Join(config.Dir, "store"))); err != nil {
+		t.Fatal(err)
+	}
+	n, secret, expires := start(), identity.Secret{7}, time.Now().Add(time.Hour)
+	defer n.Close()
+	config.Dir, config.Bootstrap = t.TempDir(), []lanternway.Contact{n.Contact()}
+	defer start().Close()
+	old := []byte(ipnstest.Sign(secret, "/ipfs/old", 1, expires))
+	if err := Embedded(n).PublishName(t.Context(), peerIDOf(secret.Key()), old); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := n.FindIPNS(t.Context(), secret.Key()); err != nil {
+		t.Fatalf("one holder is not enough: %v", err)
+	}
+	if err := n.AcceptIPNS(secret.Key(), []byte(ipnstest.Sign(secret, "/ipfs/new", 2, expires))); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := n.FindIPNS(t.Context(), secret.Key()); !errors.Is(err, lanternway.ErrTimedOut) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
