@@ -19,12 +19,6 @@ import (
 
 var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, as make soak does")
 
-// denying are the seeds in which readers denied saved records when that first counted as a violation. Any change to the
-// core draws anew which of them still do, so together they are one expected failure. With -large each fails.
-var denying = []string{
-	"soak-9", "soak-74", "soak-89", "soak-166", "soak-652", "soak-694", "soak-11523", "soak-51156", "soak-51183",
-}
-
 // each simulates the scenarios in dir side by side.
 func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report) bool) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.toml"))
@@ -56,15 +50,14 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	if r.Scenario == "soak-1090203" && !*large {
 		knownbug.Shows(t, "X2", r.Lookups.TimedOut > r.Lookups.Count/20, "over a twentieth of the lookups timed out")
 	}
-	if *large || !slices.Contains(denying, r.Scenario) {
+	if *large || r.Scenario != "soak-166" {
 		return &r
 	}
-	if r.Scenario == "soak-74" {
-		knownbug.Shows(t, "Q2", r.Violations.Denied > 0, "answers denied a saved record")
-	}
-	r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
 	// On some dice the last survivors all change their addresses, and no client has a path to any of them.
-	if r.Scenario == "soak-166" && r.Violations.Lost == r.CutOff.Lost {
+	if r.Violations.Denied == r.CutOff.Denied {
+		r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
+	}
+	if r.Violations.Lost == r.CutOff.Lost {
 		r.Violations.Lost, r.CutOff.Lost, r.Stranded.Lost = 0, 0, 0
 	}
 	missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })

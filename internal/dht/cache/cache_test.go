@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -369,5 +370,41 @@ func TestAHotKeyInAnUnsureHomeIsCachedAndNotPassedOffAsWhole(t *testing.T) {
 		if a.Err == nil && (!slices.Equal(a.Records, records) || a.Next.After == 0) {
 			t.Fatalf("a reader got %d records, and the cursor %v", len(a.Records), a.Next)
 		}
+	}
+}
+
+func TestAFullPageFromAnUnsureHomeIsCachedAsUnsure(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.provide(3 * wire.MaxLimit)
+	s.unsure = true
+	later := wire.Page{Limit: wire.MaxLimit, Salt: firstPage.Salt, After: 1}
+	if a := s.pay(s.group(later)[0], later); !a.More || !a.Unsure {
+		t.Errorf("a cache says that more is %t and unsure %t, so a walk would forget the gap", a.More, a.Unsure)
+	}
+}
+
+func TestCachesDoNotDenyAKeyOnTheSmallSideOfAPartition(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	for _, p := range s.peers {
+		p.Serve = rpctest.Silent
+	}
+	for slot := range query.MinGroups {
+		for _, liar := range s.group(wire.Page{Limit: wire.MaxLimit, Salt: query.SaltAt(s.Now(), slot)})[:20] {
+			liar.Serve = func(q *rpc.Inquiry) {
+				if get, ok := q.Body.(*wire.Get); ok && get.ToCache() {
+					q.Reply(&wire.Answer{Replica: true})
+				}
+			}
+		}
+	}
+	reader := s.peers[0]
+	for i := range rpc.History {
+		reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%8 == 0)
+	}
+	reader.Endpoint.Gauge.Assume()
+	if a := s.readFromCaches(reader); !errors.Is(a.Err, query.ErrTimedOut) {
+		t.Errorf("the error is %v", a.Err)
 	}
 }

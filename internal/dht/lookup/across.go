@@ -15,10 +15,10 @@ const bridgeTries = 3
 
 // A crossing is how far a lookup has got with the members of the other IP version. Usually no bridge is asked.
 type crossing struct {
-	// refused says that many members are on the other side, and that a bridge has said "busy".
-	refused bool
-	// crossed says that a bridge has brought an answer.
-	crossed bool
+	// needed says that many members are on the other side, and that the home cannot speak for them.
+	needed bool
+	// bridged says that there is a bridge to ask, and crossed that one has brought an answer.
+	bridged, crossed bool
 	// paused counts the requests that are about to be made again.
 	paused int
 }
@@ -30,6 +30,9 @@ func (l *Lookup) fetchAcross() {
 		return
 	}
 	beyond, bridges := l.Directory.Across(l.plan.Point, crossings)
+	// Sybils can pose as members of the other version and as their bridge, but not as Plenty of the whole zone.
+	l.crossing.needed = len(beyond) > 0 && l.Link != nil && l.Link.OutOfReach() >= rpc.Plenty
+	l.crossing.bridged = len(bridges) > 0
 	for i := 0; i < len(beyond) && len(bridges) > 0; i++ {
 		get, _ := l.plan.Question(new(Peer), true).(*wire.Get)
 		get.Optional = false
@@ -47,8 +50,6 @@ func (l *Lookup) askBridge(bridge wire.Contact, fetch *wire.Fetch, wait time.Dur
 			}
 			return
 		}
-		// Sybils can pose as members of the other version and as their bridge, but not as Plenty of the whole zone.
-		l.crossing.refused = l.Link != nil && l.Link.OutOfReach() >= rpc.Plenty
 		l.askBridgeAgain(bridge, fetch, tries-1)
 	})
 }
@@ -70,5 +71,8 @@ func (l *Lookup) askBridgeAgain(bridge wire.Contact, fetch *wire.Fetch, tries in
 	})
 }
 
-// otherSideUnheard reports whether honest members of the other IP version may hold the key, behind busy bridges.
-func (l *Lookup) otherSideUnheard() bool { return l.crossing.refused && !l.crossing.crossed }
+// otherSideUnheard reports whether the other IP version may hold the key, and no bridge has brought its answer.
+func (l *Lookup) otherSideUnheard() bool { return l.crossing.needed && !l.crossing.crossed }
+
+// awaitsBridge reports whether one still may.
+func (l *Lookup) awaitsBridge() bool { return l.otherSideUnheard() && l.crossing.bridged }

@@ -60,3 +60,15 @@ func TestWhatIsSavedInTheLesserIPVersionIsNotDeniedIfItsBridgeIsBusyForAMoment(t
 		t.Errorf("past a short overload, settled is %t, with %d answers from the other side", r.settled, r.fetched)
 	}
 }
+
+func TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWithoutABridgeThatAnswers(t *testing.T) {
+	for bridges := range 3 {
+		s := newScene()
+		s.link = &divided{share: 0.5}
+		s.across, s.bridges = []keyspace.Point{point ^ 1, point ^ 2}, s.Scatter(bridges, rpctest.Anywhere)
+		serve(s.bridges, rpctest.Silent)
+		if r := s.look(); !r.settled || r.Whole() || r.took > 5*time.Second {
+			t.Errorf("with %d silent bridges, settled is %t and whole %t after %v", bridges, r.settled, r.Whole(), r.took)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func TestASlowSurvivorInAnotherZoneIsHeardBeforeAKeyIsSaidToHaveNothing(t *testi
 
 func TestASlowSurvivorInAnotherZoneIsHeardThoughOthersHaveShownAVersion(t *testing.T) {
 	s := slowSurvivor()
-	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	r := s.look()
 	if !r.settled || r.heard(s.members[:1]) == 0 || r.took > rpc.ReplyWait+time.Second {
 		t.Errorf("after %v settled is %v, and the survivor was heard %d times", r.took, r.settled, r.heard(s.members[:1]))
 	}
@@ -123,7 +123,7 @@ func TestASlowSurvivorIsHeardThoughThoseAroundItsHomeMakeAQuorum(t *testing.T) {
 		reply := q.Reply
 		s.members[0].Env.After(2500*time.Millisecond, func() { reply(&wire.Answer{Replica: true}) })
 	}
-	r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	r := s.look()
 	if !r.settled || r.heard(s.members[:1]) == 0 {
 		t.Errorf("after %v settled is %v, and the survivor was heard %d times", r.took, r.settled, r.heard(s.members[:1]))
 	}

@@ -27,7 +27,7 @@ type Elders struct {
 
 // Elders finds those of a point's home.
 func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func(Elders)) (l *Lookup) {
-	l = f.Start(job, Plan{Point: point, elders: true, Done: func(settled bool) {
+	l = f.Start(job, Plan{Point: point, elders: true, Enough: (*Lookup).listersHeardOut, Done: func(settled bool) {
 		counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
 		elders := Elders{Known: settled && len(counts) > 0}
 		if elders.Known && l.lists.count() <= maxElders {
@@ -40,6 +40,11 @@ func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func(Elders)) (l
 		done(elders)
 	}})
 	return l
+}
+
+// listersHeardOut reports whether the lists can be put to a vote. The first few are the liars', who know of no elders.
+func (l *Lookup) listersHeardOut() bool {
+	return 2*countAnswers(l.trail.controls) >= len(l.trail.controls) || l.controlsAnswer()
 }
 
 // askOthersForElders is for a peer whose own list has none. It may have fetched that list since the crowd came.
@@ -89,10 +94,11 @@ func (l *Lookup) Include(elders Elders) {
 	step := l.trail.newPath()
 	for _, step.Contact = range elders.Members {
 		p := l.lists.peerFor(l.plan.Point, step)
-		p.namers++
+		p.namers, p.elder = p.namers+1, true
 		if p.Outcome == Unasked && l.Env.HasWorked(p.Contact.ID) {
 			l.ask(p, l.patience(nil))
 		}
 	}
+	l.elders = countIDs(l.members, func(p *Peer) bool { return p.elder })
 	l.advance()
 }

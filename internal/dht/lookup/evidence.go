@@ -16,7 +16,7 @@ import (
 // Quorate reports whether the lookup has heard all that it needs in the ordinary way.
 func (l *Lookup) Quorate() bool {
 	if l.plan.Question == nil {
-		return len(l.lists.all) > 0
+		return len(l.lists.all) > 0 && l.plan.Enough(l)
 	}
 	return l.anyEvidence() && len(l.inHome((*Peer).inQuorum)) >= l.quorum() && l.plan.Enough(l)
 }
@@ -110,15 +110,16 @@ func (l *Lookup) discredited(position keyspace.Point) bool {
 // homeMayBeOverloaded reports whether the home's holders may be there, and unheard only for the load on them or on us.
 // A full uplink drops the polls that would show it. All that shows is that no reply is prompt.
 func (l *Lookup) homeMayBeOverloaded() bool {
-	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy() || l.otherSideUnheard()
+	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy() || l.awaitsBridge()
 }
 
-// homeIsBusy gives a member who says that it is busy all of the lookup's time, in which an honest one is likely to
-// have served it. After that it takes more of them than the Sybils' share, or one liar could hide a key for ever.
+// homeIsBusy reports whether members who may have a newer version than the far copies have said that they are busy.
+// One is enough, unless the rest of the home is known to be dead. It then gets all of the lookup's time, and after that
+// it takes more than the Sybils' share, or one liar could hide a last survivor for ever.
 //
 // After a disaster the Sybils are most of every home, and the last holders stand far out. It then takes Plenty.
 func (l *Lookup) homeIsBusy() bool {
-	if l.Env.Since(l.began) < lastPhaseEnd {
+	if l.last.deadline.Running() || !l.homeHasDied() {
 		return l.busyIn(l.near()) > 0
 	}
 	share := sybilShare

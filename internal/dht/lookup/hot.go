@@ -160,8 +160,6 @@ func declined(question wire.Request, reply wire.Body) wire.Advice {
 func (l *Lookup) retry() {
 	switch last := &l.last; {
 	case last.timer.Running():
-	case last.round > 0 && !l.sparse() && l.plan.Enough(l) && l.heardOut() && len(l.inHome(func(p *Peer) bool { return p.Outcome >= Lied })) >= l.quorum():
-		l.finish(true) // Caches that lack the page can still refute it. If they did not count, liars would all lack it.
 	case l.plan.Retry(last.round):
 		last.round++
 		l.Env.Reset(&last.timer, l.patience(nil)+l.Env.Jitter(l.patience(nil)*time.Duration(last.round-1)/2))

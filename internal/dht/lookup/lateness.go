@@ -49,7 +49,7 @@ func (l *Lookup) reviewListers() {
 func (l *Lookup) namesLackingTime(list *list) (n int) {
 	near, age := l.near(), l.Env.Since(l.began)
 	extra := (list.from.Took - l.Endpoint.Gauge.Patience()) * 3 / 2
-	toBeAsked := list.late || l.lists.fresh
+	toBeAsked := l.plan.Question != nil && (list.late || l.lists.fresh)
 	for _, p := range list.names {
 		lacks := p.Outcome == Unasked && toBeAsked
 		if p.Outcome == Waiting {

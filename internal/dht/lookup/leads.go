@@ -21,7 +21,7 @@ const (
 	homeOutgrown
 	// homeHollow says that most of the home is silent. Those around it who say that they hold its keys may be Sybils.
 	homeHollow
-	// homeStruck says that only this home is hollow and it has shown nothing, so its silent get more relays.
+	// homeStruck says that only this home is hollow, so its silent get more relays.
 	homeStruck
 	// survivorSlow says that a hollow home's last holder may have a slow line. What others have shown may be older.
 	survivorSlow
@@ -31,7 +31,7 @@ const (
 func (l *Lookup) lead() lead {
 	relayed := l.last.round >= minRounds
 	switch {
-	case l.otherSideUnheard() && l.Env.Since(l.began) < rpc.ReplyWait:
+	case l.awaitsBridge() && l.Env.Since(l.began) < rpc.ReplyWait:
 		return bridgeBusy
 	case l.plan.Fetched == nil, l.members.answered() == len(l.members):
 		return noLead
@@ -73,12 +73,11 @@ func (l *Lookup) hollow() bool {
 	return float64(answered) < rpc.Plenty*membership.HomeSize && asked.moreThan(2*answered)
 }
 
-func (l *Lookup) empty() bool { return l.plan.Empty != nil && l.plan.Empty() }
-
-// struck reports whether the home is hollow and has shown nothing, although most members elsewhere answer. Its silent are then asked through others a second
-// time, since two relays both fail once in 15 times. After a general disaster every home is hollow, and the survivors could not bear that.
+// struck reports whether the home is hollow although most members elsewhere answer. Its silent are then asked through
+// others a second time, since two relays both fail once in 15 times. What Sybils have shown must not prevent that.
+// After a general disaster every home is hollow, and the survivors could not bear it.
 func (l *Lookup) struck() bool {
-	return l.plan.Fetched != nil && l.hollow() && l.empty() && answerRate(l.trail.controls) > 0.5
+	return l.plan.Fetched != nil && l.hollow() && answerRate(l.trail.controls) > 0.5
 }
 
 // plentyAnswered reports whether more of the members that were asked have answered than Sybils explain. Where many

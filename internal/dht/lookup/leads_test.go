@@ -34,16 +34,15 @@ func thinnedHome(inside, around int, outage bool) *scene {
 func TestASlowSurvivorIsHeardHoweverManyAnswerAroundAHollowHome(t *testing.T) {
 	for name, c := range map[string]struct {
 		inside, around int
-		outage, empty  bool
+		outage         bool
 	}{
-		"nothing was shown":             {inside: 8, around: 12, outage: true, empty: true},
 		"an outage could explain it":    {inside: 8, around: 12, outage: true},
 		"Sybils could be all":           {inside: 9, around: 7, outage: true},
 		"hardly any of the home answer": {inside: 5, around: 15, outage: true},
 		"the rest of the network works": {inside: 8, around: 12},
 	} {
 		s := thinnedHome(c.inside, c.around, c.outage)
-		r := s.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return c.empty } })
+		r := s.look()
 		if !r.settled || r.heard(s.members[:1]) == 0 {
 			t.Errorf("where %s, settled is %t after %v, without the survivor", name, r.settled, r.took)
 		}

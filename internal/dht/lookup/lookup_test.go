@@ -329,10 +329,9 @@ func struckHome(replicaIn int) *scene {
 	return s
 }
 
-// read is look for a reader that heeds who is a replica, and has been shown some version or none.
-func (s *scene) read(shown bool) result {
+// read is look for a reader that heeds who is a replica.
+func (s *scene) read() result {
 	return s.lookAdjusted(func(plan *Plan) {
-		plan.Empty = func() bool { return !shown }
 		plan.Heard = func(p *Peer, _ wire.Request, reply wire.Body) {
 			p.Outcome, p.Replica = Held, reply.(*wire.Answer).Replica
 		}
@@ -340,15 +339,15 @@ func (s *scene) read(shown bool) result {
 }
 
 func TestTheSybilsOfAStruckHomeCannotSayThatItHasNothing(t *testing.T) {
-	if r := struckHome(5).read(false); r.settled && r.Whole() {
+	if r := struckHome(5).read(); r.settled && r.Whole() {
 		t.Error("it has taken their word")
 	}
-	if r := struckHome(1).read(false); !r.settled || r.Whole() {
+	if r := struckHome(1).read(); !r.settled || r.Whole() {
 		t.Errorf("when those around it claim to have taken over, settled is %t and whole %t", r.settled, r.Whole())
 	}
 	s := struckHome(1)
 	s.members = slices.Concat(s.members[1:6], s.beyond[:19])
-	if r := s.read(false); !r.settled || !r.Whole() {
+	if r := s.read(); !r.settled || !r.Whole() {
 		t.Errorf("once the silent have lapsed from the lists, settled is %t and whole %t", r.settled, r.Whole())
 	}
 }
@@ -356,7 +355,7 @@ func TestTheSybilsOfAStruckHomeCannotSayThatItHasNothing(t *testing.T) {
 func TestTheSurvivorOfASilentHomeIsAskedThroughOthersThoughTheSybilsShowAVersion(t *testing.T) {
 	s := struckHome(3)
 	relayThrough(slices.Concat(s.listers, s.spares), s.members)
-	if r := s.read(true); !r.settled || r.fetched == 0 || r.took > 5*time.Second {
+	if r := s.read(); !r.settled || r.fetched == 0 || r.took > 5*time.Second {
 		t.Errorf("after %v settled is %t, and %d answers were fetched", r.took, r.settled, r.fetched)
 	}
 }
@@ -637,11 +636,28 @@ func TestCopiesFromFarBeyondAHomeSettleNothingWhileAQuarterOfItIsBusy(t *testing
 	}
 }
 
-// The same two histories apply to fewer. There the choice goes the other way, or the Sybils that are in nearly every home could hide
-// any far survivor. The busy get all of the lookup's time, and the page does not pass for whole.
+// The same two histories apply to fewer. Once the rest of the home is gone the choice goes the other way, or the Sybils
+// that are in nearly every home could hide any far survivor. The busy get all of the lookup's time.
 func TestTheSybilsUsualShareOfADeadHomeDoesNotHideAFarSurvivorBySayingBusy(t *testing.T) {
-	if r := lookPastBusy(membership.HomeSize / 5); !r.settled || r.took < lastPhaseEnd || r.Whole() {
-		t.Errorf("after %v settled is %t, and unsure is %t", r.took, r.settled, !r.Whole())
+	for _, busy := range []int{1, membership.HomeSize / 5} {
+		s := deadHome()
+		serve(s.members[:busy], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+		s.gone = rpctest.Contacts(s.members[busy:])
+		if r := s.look(); !r.settled || r.took < lastPhaseEnd || r.Whole() {
+			t.Errorf("beside %d, after %v settled is %t, and unsure is %t", busy, r.took, r.settled, !r.Whole())
+		}
+	}
+}
+
+// A record's signers stand near its key, unless the home was dead before it was saved.
+func TestTheSybilsOfADeadHomeDoNotHideItsLastSignerBySayingBusy(t *testing.T) {
+	for _, busy := range []int{1, membership.HomeSize / 5, Quorum - 1} {
+		s := deadHome()
+		serve(s.members[:busy], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
+		s.members[busy].Serve = rpctest.Always(&wire.Answer{Replica: true})
+		if r := s.look(); !r.settled || r.took > 5*time.Second || r.Whole() {
+			t.Errorf("beside %d, settled is %t and whole %t after %v", busy, r.settled, r.Whole(), r.took)
+		}
 	}
 }
 
@@ -653,21 +669,6 @@ func TestAfterADisasterTheBusySybilsOfADeadHomeDoNotHideAFarSurvivor(t *testing.
 	serve(s.members[:membership.HomeSize/4], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
 	if r := s.look(); !r.settled {
 		t.Errorf("it was not settled after %v", r.took)
-	}
-}
-
-// It may be honest and serve the next request, or a liar who would hide the key for ever.
-func TestOneBusyMemberHoldsOffCopiesFromFarBeyondItsHomeUntilTheDeadlineAndNoLonger(t *testing.T) {
-	s := newScene()
-	serve(s.members, rpctest.Silent)
-	for _, n := range s.beyond {
-		if point.To(n.Position) <= home.Radius.Times(maxReach) {
-			n.Serve = rpctest.Silent
-		}
-	}
-	s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
-	if r := s.look(); !r.settled || r.took < lastPhaseEnd {
-		t.Errorf("after %v settled is %v", r.took, r.settled)
 	}
 }
 

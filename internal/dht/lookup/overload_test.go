@@ -48,7 +48,7 @@ func delay(nodes []*rpctest.Node, by time.Duration) {
 // expectNoWrongAnswer makes a lookup in which the Sybils show an old version.
 func (o overload) expectNoWrongAnswer(t *testing.T) result {
 	t.Helper()
-	r := o.lookAdjusted(func(plan *Plan) { plan.Empty = func() bool { return false } })
+	r := o.look()
 	if r.settled && r.heard(o.honestMembers) == 0 {
 		t.Errorf("it settled after %v on Sybils alone", r.took)
 	}

@@ -42,13 +42,16 @@ type scene struct {
 	caught []keyspace.Point
 	// liars are those who are known to be from the start.
 	liars []keyspace.Point
+	// gone are those who have been silent for long.
+	gone []wire.Contact
 	// across are members of the other IP version, and bridges can ask them.
 	across  []keyspace.Point
 	bridges []*rpctest.Node
 }
 
-func newScene() *scene {
-	net := rpctest.New(1)
+func newScene() *scene { return sceneIn(rpctest.New(1)) }
+
+func sceneIn(net *rpctest.Network) *scene {
 	s := &scene{
 		Network: net, us: net.Add(1), members: net.Scatter(membership.HomeSize, home),
 		beyond:  net.Scatter(membership.HomeSize, keyspace.Ball{Centre: point ^ (home.Hull().Last - home.Hull().First + 1), Radius: home.Radius}),
@@ -116,7 +119,7 @@ func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, po
 func (*scene) Silent(keyspace.Point) bool { return false }
 
 func (*scene) Misses(keyspace.Point) (int, bool)   { return 0, false }
-func (*scene) Gone(wire.Contact) bool              { return false }
+func (s *scene) Gone(c wire.Contact) bool          { return slices.Contains(s.gone, c) }
 func (*scene) MayAsk(wire.Contact) bool            { return true }
 func (*scene) MayFetch(keyspace.Point) bool        { return true }
 func (*scene) Fetched(keyspace.Point)              {}
@@ -169,7 +172,6 @@ func (s *scene) lookAdjusted(adjust func(*Plan)) (r result) {
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
 		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },
-		Empty:    func() bool { return r.fetched == 0 },
 		Done:     func(settled bool) { r.settled, over = settled, true },
 	}
 	adjust(&plan)

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -90,7 +89,7 @@ func TestAnAnswerIsWholeOnlyIfItsHomeAndMostOfTheNetworkAreHeard(t *testing.T) {
 		home, tenths int
 		whole        bool
 	}{
-		{"silent Sybils and an unlucky home", 10, 7, true},
+		{"silent Sybils and an unlucky home", 11, 7, true},
 		{"a home that may have only Sybils left", 9, 10, false},
 		{"a small side, and a home that has many Sybils", 14, 3, false},
 	} {
@@ -123,14 +122,22 @@ func TestASourceAtAPrivateAddressIsNotAsked(t *testing.T) {
 func TestOneBusyMemberOfASilentHomeHoldsOffAFarCopy(t *testing.T) {
 	s := deadHome()
 	s.members[0].Serve = rpctest.Always(&wire.Refusal{Reason: wire.Busy})
-	knownbug.Shows(t, "Q3", s.look().settled, "the lookup settled without a member who had said that it is busy")
+	if s.look().settled {
+		t.Error("the lookup settled without a member who had said that it is busy")
+	}
 }
 
 func TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent(t *testing.T) {
-	s := newScene()
-	serve(s.members[10:], rpctest.Silent)
-	r := s.look()
-	knownbug.Shows(t, "Q2", r.settled && r.Whole(), "10 members of 24 said that the key has no more")
+	// It does not help them if the other Sybils keep silent, to make that seem usual.
+	for _, tenths := range []int{10, 7} {
+		s := newScene()
+		s.assumePolls(tenths)
+		s.leave(2*tenths, rpctest.Silent)
+		serve(s.members[10:], rpctest.Silent)
+		if r := s.look(); !r.settled || r.Whole() {
+			t.Errorf("where %d in 10 answer, settled is %t and whole %t", tenths, r.settled, r.Whole())
+		}
+	}
 }
 
 func TestALookupSlowsDownOnceItHasNoMoreControlsToDraw(t *testing.T) {
@@ -142,5 +149,18 @@ func TestALookupSlowsDownOnceItHasNoMoreControlsToDraw(t *testing.T) {
 	s.look()
 	if asked := s.members[5].Asked; asked > int(lastPhaseEnd/patience)/3+1 {
 		t.Errorf("a silent member was asked %d times", asked)
+	}
+}
+
+// The polls know nothing yet, and a quarter of the listers are Sybils.
+func TestPlacedIDsDoNotSettleALookupInTheFirstSecondsOfAnOverload(t *testing.T) {
+	s := newScene()
+	s.assumePolls(9)
+	placed := s.Scatter(membership.HomeSize, home)
+	serve(placed, rpctest.Always(&wire.Answer{Replica: true}))
+	serve(slices.Concat(s.listers, s.spares), s.naming(placed))
+	s.leave(6, rpctest.Silent)
+	if r := s.look(); r.settled {
+		t.Errorf("it was settled after %v", r.took)
 	}
 }

@@ -16,55 +16,11 @@ const usualShare = 0.75
 // strainedRate is how many must be heard under strain, when dropped polls make the members seem fewer than they are.
 const strainedRate = 0.6
 
-// heardOut reports whether those who have not answered can be taken to be gone, and not merely slow.
-func (l *Lookup) heardOut() bool {
-	if l.plan.Question == nil {
-		return true
-	}
-	replicas, busy, near := 0, 0, l.home().Radius.Times(maxReach)
-	for _, p := range l.inHome(func(p *Peer) bool { return l.plan.Point.To(p.Contact.Position) <= near && (p.Replica || p.busy) }) {
-		if p.Replica {
-			replicas++
-		} else {
-			busy++
-		}
-	}
-	// Those whom a lookup has asked without a list stay among its steps.
-	stepsCount := !l.trail.listless || replicas >= l.majority()
-	mostSteps := stepsCount && answerRate(l.trail.steps) >= lossyRate
-	manyAnswer := replicas >= l.majority()*3/2 || mostSteps || l.ownListAnswers()
-	// Many may be IDs that were placed. If most are silent all the same, new polls must show that there is no overload.
-	manyAnswer = manyAnswer && (l.mostAnswered() || l.Endpoint.Gauge.UsualSince(l.firstPoll))
-	homeIsBusy := busy >= l.quorum() && replicas < l.quorum()
-	mayAllLie := float64(replicas) < rpc.Plenty*membership.HomeSize
-	switch {
-	case homeIsBusy && (mayAllLie || l.last.round <= minRounds):
-		// The home has said that it is there, so it is not gone however long that lasts. It takes a quorum, or a few
-		// Sybils could hide a key by saying so for ever.
-		return false
-	case replicas < l.majority() && l.lacksFairControls():
-		return false
-	case manyAnswer && (l.Endpoint.Prompt() || l.unheardPeers() < Quorum):
-		// Chance does not bring so many Sybils together. An attacker does, so if the unheard could be the
-		// honest part of the home, peers drawn at random must be answering in time too.
-		return true
-	case l.last.round == 0:
-		// It does sometimes bring a quorum of them, so others must be answering in time too.
-		fewListers := len(l.trail.controls) < routing.Paths/2
-		listersAnswer := fewListers || answerRate(l.trail.controls) >= rpc.Plenty
-		seemsWell := !l.Endpoint.Strained() && l.Endpoint.Gauge.ResponseRate() >= rpc.Plenty
-		return seemsWell && listersAnswer && l.mostAnswered()
-	case l.last.round == 1 && !l.mostAnswered():
-		return false // It may have no more controls yet than it began with.
-	}
-	return l.controlsAnswer()
-}
-
 // mostAnswered reports whether most of the members and controls have. That needs no polls, which know nothing of an
 // overload in its first seconds. A control counts twice, since nobody can place one.
 func (l *Lookup) mostAnswered() bool {
-	if g := &l.Endpoint.Gauge; max(g.SteadyRate(), g.AliveRate()) < lossyRate {
-		return true // So many have long been gone that no majority can be expected.
+	if l.last.round == 0 && l.depleted() {
+		return true
 	}
 	controls := l.trail.controls
 	lead := 2 * (2*countAnswers(controls) - len(controls))
@@ -77,18 +33,35 @@ func (l *Lookup) mostAnswered() bool {
 	return lead+2*min(l.members.heardIn(l.home()), membership.HomeSize) > min(membership.HomeSize, int(l.Size()))
 }
 
-// ownListAnswers reports whether the last phase has heard more of our own list than Sybils explain, while the polls
-// are steady. That needs no controls, which are asked only once, and which a thin uplink mostly drops.
-func (l *Lookup) ownListAnswers() bool {
-	if !l.lists.ofAge || l.last.round == 0 || justFallen(&l.Endpoint.Gauge) {
-		return false
+// depleted reports whether so many members have long been gone that no majority can be expected.
+func (l *Lookup) depleted() bool {
+	return max(l.Endpoint.Gauge.SteadyRate(), l.Endpoint.Gauge.AliveRate()) < lossyRate
+}
+
+// othersAnswer reports whether peers drawn at random answer in time too. An attacker can place a majority in a home,
+// so that is needed whenever the unheard could be its honest part.
+func (l *Lookup) othersAnswer() bool {
+	controls, _ := l.currentControls()
+	// Our own list is a fair sample by itself, so controls that a thin uplink has dropped do not count against it.
+	needless := l.lists.ofAge || len(controls) < routing.Paths/2
+	if l.Endpoint.Prompt() && (needless || answerRate(controls) >= rpc.Plenty) {
+		return true
 	}
-	return l.Quorate() && moreThanSybils(float64(l.members.answered()), float64(len(l.members)), l.Size())
+	return answerRate(l.trail.steps) >= lossyRate && l.unheardPeers() < Quorum
+}
+
+// newPollsAnswer stands in for the controls where few listers of a zone answer, and nearly all of the home has.
+func (l *Lookup) newPollsAnswer() bool {
+	ep := l.Endpoint
+	return ep.Gauge.UsualSince(l.firstPoll) && ep.Prompt() && l.countNear(isReplica) >= l.majority()*3/2
 }
 
 // controlsAnswer reports whether so many peers elsewhere have answered in the last phase that the silent can be given
 // up.
 func (l *Lookup) controlsAnswer() bool {
+	if l.last.round == 0 || (l.last.round < minRounds && !l.depleted()) {
+		return false // It may have no more controls yet than it began with.
+	}
 	ep := l.Endpoint
 	controls, since := l.currentControls()
 	expected := l.expectedRate(controls)

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -32,12 +33,8 @@ func (l *Lookup) Vouched() bool { return 2*len(l.inHome((*Peer).vouches)) >= len
 func (p *Peer) vouches() bool { return p.Replica && !p.Unsure }
 
 // seats returns how many members the home should have, without its known liars. IDs that are placed there add none.
-func (l *Lookup) seats(home keyspace.Ball) float64 {
-	listed := countIDs(l.members, func(p *Peer) bool { return home.Has(p.Contact.Position) })
-	credible := countIDs(l.members, func(p *Peer) bool {
-		return home.Has(p.Contact.Position) && !l.discredited(p.Contact.Position)
-	})
-	usual := min(membership.HomeSize, max(l.Size(), float64(listed)))
+func (l *Lookup) seats(listed, credible int) float64 {
+	usual := min(membership.HomeSize, max(cmp.Or(float64(l.elders), l.Size()), float64(listed)))
 	return min(usual, float64(credible)+max(usual-float64(listed), 0))
 }
 

@@ -53,7 +53,7 @@ func (g *Reading) conclude(d draft) {
 		return
 	}
 	if g.tally.fill {
-		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}, Unsure: unsure})
+		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}, Unsure: unsure || partial})
 		return
 	}
 	if g.tally.cached && slices.ContainsFunc(d.versions, g.Marks.Hides) {
@@ -87,6 +87,9 @@ func (g *Reading) conclude(d draft) {
 			a = Answer{Err: err}
 		case empty && g.query.From.Gaps:
 			a.Err = errGaps
+		case empty && unsure && g.groupFellShort():
+			g.goHome()
+			return
 		case empty && unsure && g.mayReadAgain():
 			g.env.Reset(&g.again, againGap)
 			return

@@ -2,6 +2,7 @@ package query
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -29,8 +30,14 @@ type search struct {
 	elders lookup.Elders
 	// sufficient are the salted homes that can be trusted with the page.
 	sufficient []*lookup.Lookup
-	// sound says that some salted home has been heard out, in which no record can be hidden.
-	sound bool
+	// sound are those that have been heard out, and in which no record can be hidden.
+	sound []*lookup.Lookup
+}
+
+// whole reports whether the salted homes have shown all of the key. While it is being copied to one, any may lack some.
+func (s *search) whole() bool {
+	filling := slices.ContainsFunc(s.sufficient, func(l *lookup.Lookup) bool { return !l.Vouched() })
+	return !filling && slices.ContainsFunc(s.sound, (*lookup.Lookup).Whole)
 }
 
 // crowded goes on to other homes. The key's own is heard out all the same, since it may have the only copies.
@@ -100,7 +107,9 @@ func (g *Reading) visitedSalted(l *lookup.Lookup, settled bool) {
 	if suffices {
 		s.sufficient = append(s.sufficient, l)
 	}
-	s.sound = s.sound || (settled && l.Capacity(routing.Readers) > 0)
+	if settled && l.Capacity(routing.Readers) > 0 {
+		s.sound = append(s.sound, l)
+	}
 	s.found(suffices)
 	if s.clean == cleanHomes && g.tally.disagree(s.sufficient[0], s.sufficient[1]) {
 		s.extra = cleanHomes

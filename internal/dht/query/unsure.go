@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -28,18 +30,34 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	if g.query.Key.HasOneOwner() && slices.ContainsFunc(versions, final) {
 		return false
 	}
-	if g.renewalMayBeLate() {
+	switch {
+	case g.renewalMayBeLate() || g.expiredOnlyHere():
 		return true
+	case g.tally.cached:
+		return !g.detour.group.Whole()
+	case g.search != nil && g.home.Crowded() && len(g.search.elders.Members) == 0:
+		return !g.search.whole()
 	}
-	if g.tally.cached {
-		return g.detour.group != nil && !g.detour.group.Vouched()
-	}
-	if g.search != nil && g.home.Crowded() {
-		// Without elders, only the salted homes can say where a walk ends.
-		bySalted := g.tally.page.After > 0 && len(g.search.elders.Members) == 0
-		return bySalted && slices.ContainsFunc(g.search.sufficient, func(l *lookup.Lookup) bool { return !l.Vouched() })
-	}
-	return g.home != nil && !g.home.Crowded() && !g.home.Whole()
+	return g.home != nil && !g.home.Whole() // A spot check has no home, and repeats a page that was whole.
+}
+
+// expiredOnlyHere reports whether a version has run out by this peer's clock, and not by the agreed time or by that of
+// more holders than Sybils explain. It cannot be returned, since they may lie. But its owner renews it by such a time.
+func (g *Reading) expiredOnlyHere() bool {
+	t, now := g.tally, g.env.Now()
+	agreed, _ := g.env.AgreedNow()
+	return slices.ContainsFunc(t.dead(now), func(r record.Record) bool {
+		if t.cached || !r.Live(now.Add(-network.Skew)) {
+			return r.Live(agreed) // A cache's page is from a while ago.
+		}
+		listing := 0
+		for _, w := range t.witnesses {
+			if w.votes && slices.Contains(w.claims[:w.onPage], r.Version()) {
+				listing++
+			}
+		}
+		return r.Live(agreed) || float64(listing) > rpc.Plenty*float64(t.voters())
+	})
 }
 
 // renewalMayBeLate reports whether a version has just run out while most of its home answers late. Its owner's
@@ -56,6 +74,12 @@ func (g *Reading) renewalMayBeLate() bool {
 	}
 	now := g.env.Now()
 	return slices.ContainsFunc(g.tally.dead(now), func(r record.Record) bool { return r.Live(now.Add(-renewalTime)) })
+}
+
+// groupFellShort reports whether too few caches have answered to say that a page is whole, though their home may be sure.
+func (g *Reading) groupFellShort() bool {
+	group := g.detour.group
+	return !g.stopped && g.tally.cached && group.Vouched() && !group.Whole()
 }
 
 // mayReadAgain reports whether an unsure home is worth waiting for. One that has answered quickly is

@@ -15,6 +15,6 @@ If a partial later page simply failed, a last survivor's records beyond the firs
 
 **Cost.** After most members have left, keys without records time out until those have lapsed, as the troubleshooting guide always said. Pages have a cursor meanwhile. A cursor can be one byte longer.
 
-**What is left.** Ten liars in a home whose honest members are all silent can still deny a key while most of the network answers. Chance gives that to one or two homes in 100. Two fifths of a home who were off when a record was saved can deny it too, if they take themselves to have caught up. A group of caches and a crowded home go by their own rules, as before.
+**What was left** is in [the next page](q2-exits-beside-the-rule.md).
 
 **Tests.** `TestTheSmallSideOfAPartitionDeniesNoRecord` in `internal/dht`, `TestAnAnswerIsWholeOnlyIfItsHomeAndMostOfTheNetworkAreHeard` in `lookup`, and `TestAWalkThatHasPassedUnheardOwnersDoesNotEndAsIfItWereWhole` in `query`.

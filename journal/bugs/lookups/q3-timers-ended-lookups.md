@@ -19,6 +19,6 @@ Deleting the reader's measured wait altogether was tried. Where the median round
 
 **Cost.** A lookup with a silent member takes up to 80 ms longer. In the half minute after most members have left, a record that is under a minute old times out like any other.
 
-**What is left.** A copy from far outside a silent home still counts after 8 s if fewer than five members say that they are busy. Otherwise one liar could hide a last survivor.
+**What was left** was [a far copy beside a busy member](q3-far-copy-beside-a-busy-member.md).
 
 **Tests.** `TestALiarsOwnFreshRecordDoesNotSettleALookup` in `internal/dht`. In `lookup`, `silence_test.go`, `TestAQuickQuorumTakesNoTimeFromTheOthers` and `TestASlowReplyThatMakesUpTheQuorumDoesNotCutTheSecondTryShort`.

@@ -1,0 +1,35 @@
+# Q2: six ways to "not found" went around the rule of evidence
+
+**Found by** the model that wrote [the rule](q2-silence-taken-for-absence.md), a model that tested it, and the soak.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Caches denied a key on the small side of a partition, and a walk through caches forgot a gap | A group was only asked whether it was unsure, and a fill dropped its doubt if the page was full | A group must be `Whole`. If it only fell short of answers, an empty reading goes home | `TestCachesDoNotDenyAKeyOnTheSmallSideOfAPartition`, `TestAFullPageFromAnUnsureHomeIsCachedAsUnsure` |
+| A first page in a crowd was always whole | The rule was skipped there | The elders have the seats. Without elders a salted home must be `Whole` | `TestANewCrowdDoesNotSpeakForTheSilentElders`, `TestAFirstPageInAnOldCrowdIsWholeOnlyIfItsSaltedHomesAreSure` |
+| `soak-74` had 100 denials. Its clocks are up to 3 minutes off, and its records live for 3.6 | The reader's clock alone decided that a version had run out | Such a version is still not returned. But the page is partial if it is live by the agreed time, or on over two fifths of the voters' pages | `TestAFastClockDeniesNoRecord`, and the seed |
+| What was saved in the other IP version was not found | Only a bridge that said "busy" raised a doubt | The doubt stands until a bridge brings an answer | `TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWithoutABridgeThatAnswers` |
+| An IPNS name was not found although its holders were unsure | `copiesOf` dropped the error once it had any copy, even a superseded one | It returns both | `TestAnOldCopyAmongUnsureHoldersDoesNotMakeANameNotFound` |
+| Ten liars denied a key whose honest holders were silent | Two fifths of the seats were enough | At most 13 seats may be open | `TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent` |
+
+For the clocks, the agreed time alone left 5 denials, since it is a median of a few replies. Adding the holders' pages left 1, until known liars were left out of that count.
+
+## The last row only moves a line
+
+Eleven liars beside 13 flooded holders send a reader just what 11 honest members do beside 13 who are silent Sybils, blocked or gone. The second must be answered for 99% of absent keys.
+I measured where the line can be, on `promise-1k` with half of the lookups for absent keys, and with the lab's stallers changed never to answer. Each run is simulated, and has about 4,500 such lookups.
+
+| Members who must answer | Absent keys answered, seed 11 | Seed 12 | Homes with so many liars, by arithmetic |
+|---|---|---|---|
+| 10 | not run | not run | 2.5% |
+| **11** | 99.40% | not run | 1.0% |
+| 12 | **98.95%** | 99.65% | 0.4% |
+
+So 12 breaks the promise, and the rest is [a limit](../../../docs/limits.md). Three other ways were weighed and not built. A line that follows the polls falls back as soon as the Sybils keep silent elsewhere.
+Empty answers that relays bring would make up for blocked pairs, but lying relays would fill the honest seats. The members around a home cannot fill seats, since they take over from silent holders.
+
+## What a partition still denies
+
+In `long-partition` no answer breaks the rule `denied`, but 144 of 19,605 lookups did not find a record that had been saved beyond the partition. About three quarters of them were on the larger side, whose 70% look like an ordinary day with silent Sybils.
+The rest were on the smaller side from its twentieth minute on, as the others lapsed. To doubt for longer would time out absent keys all night wherever most members switch off in the evening.
+
+**Cost.** On `promise-1k` as it is, success stayed at 100% for saved and for absent keys, and the p99 at 670 ms. That is simulated. Where two IP versions have no bridge at all, keys without records now time out.
