@@ -23,9 +23,9 @@ const (
 // agreement is what is known of the clock since it last jumped.
 type agreement struct {
 	state ClockState
-	// ahead is how far the clock is ahead of most peers'.
-	ahead    time.Duration
-	watchers []func()
+	// ahead is how far the clock is ahead of most peers', and spread how far theirs are from each other.
+	ahead, spread time.Duration
+	watchers      []func()
 }
 
 // AgreedNow returns the time to date an edit by: the local time, corrected by its median offset from other peers'.
@@ -36,6 +36,12 @@ func (e *Env) AgreedNow() (time.Time, bool) {
 		return e.Now(), e.ClockIsAgreed()
 	}
 	return e.Now().Add(-e.agreement.ahead), true
+}
+
+// EarliestNow returns the earliest that it may be, given how much the peers' clocks differ.
+func (e *Env) EarliestNow() time.Time {
+	agreed, _ := e.AgreedNow()
+	return agreed.Add(-min(2*e.agreement.spread, network.Skew))
 }
 
 // ClockIsAgreed reports whether AgreedNow reports true.
@@ -60,6 +66,9 @@ func (e *Env) SetClockState(state ClockState) {
 
 // SetClockAhead takes the median offset of the polls.
 func (e *Env) SetClockAhead(ahead time.Duration) { e.agreement.ahead = ahead }
+
+// SetClockSpread takes the median distance of the polls' offsets from that.
+func (e *Env) SetClockSpread(spread time.Duration) { e.agreement.spread = min(spread, network.Skew) }
 
 // ClockJumped forgets how the clock compared. A peer cannot tell whether it has slept or its clock has been set.
 func (e *Env) ClockJumped() {

@@ -127,6 +127,7 @@ func (m *Monitor) compareClocks(theirs time.Time, roundTrip time.Duration) (agre
 	c, offset := m.clock, m.offset(theirs, roundTrip)
 	c.offsets = append(slices.Delete(c.offsets, 0, max(len(c.offsets)-clockVotes+1, 0)), offset)
 	m.env.SetClockAhead(m.ClockAhead())
+	m.env.SetClockSpread(m.clockSpread())
 	agrees = offset.Abs() <= network.Skew
 	if agrees {
 		c.agreeing = min(c.agreeing+1, lead)
@@ -134,6 +135,16 @@ func (m *Monitor) compareClocks(theirs time.Time, roundTrip time.Duration) (agre
 	}
 	m.warnOfClock()
 	return agrees
+}
+
+// clockSpread returns how far half of the polled clocks are from the median one. It takes most to stretch that.
+func (m *Monitor) clockSpread() time.Duration {
+	median, gaps := m.ClockAhead(), make([]time.Duration, 0, clockVotes)
+	for _, offset := range m.clock.offsets {
+		gaps = append(gaps, (offset - median).Abs())
+	}
+	slices.Sort(gaps)
+	return gaps[(len(gaps)-1)/2]
 }
 
 func (m *Monitor) warnOfClock() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -16,6 +15,9 @@ const againGap = 1500 * time.Millisecond
 
 // renewalTime is the longest that a publish takes.
 const renewalTime = time.Minute
+
+// A version that has only one part in lastShare of its lifetime left is not being renewed.
+const lastShare = 10
 
 // ErrUnsure is the time-out of a query whose home has nothing, and cannot say that there is nothing.
 var ErrUnsure = fmt.Errorf("%w: too few of the peers that should hold this key have answered for it, so it may have records that they could not show", ErrTimedOut)
@@ -31,7 +33,7 @@ func (g *Reading) unsure(versions []record.Record) bool {
 		return false
 	}
 	switch {
-	case g.renewalMayBeLate() || g.expiredOnlyHere():
+	case g.renewalMayBeLate() || slices.ContainsFunc(g.tally.dead(g.env.Now()), g.mayStillBeLive):
 		return true
 	case g.tally.cached:
 		return !g.detour.group.Whole()
@@ -41,23 +43,18 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	return g.home != nil && !g.home.Whole() // A spot check has no home, and repeats a page that was whole.
 }
 
-// expiredOnlyHere reports whether a version has run out by this peer's clock, and not by the agreed time or by that of
-// more holders than Sybils explain. It cannot be returned, since they may lie. But its owner renews it by such a time.
-func (g *Reading) expiredOnlyHere() bool {
-	t, now := g.tally, g.env.Now()
-	agreed, _ := g.env.AgreedNow()
-	return slices.ContainsFunc(t.dead(now), func(r record.Record) bool {
-		if t.cached || !r.Live(now.Add(-network.Skew)) {
-			return r.Live(agreed) // A cache's page is from a while ago.
-		}
-		listing := 0
-		for _, w := range t.witnesses {
-			if w.votes && slices.Contains(w.claims[:w.onPage], r.Version()) {
-				listing++
-			}
-		}
-		return r.Live(agreed) || float64(listing) > rpc.Plenty*float64(t.voters())
-	})
+// mayStillBeLive reports whether a version has run out by this peer's clock, and not by those of the members whom it
+// polls or of most holders. It cannot be returned, since they may lie. But its owner may have such a clock too.
+func (g *Reading) mayStillBeLive(r record.Record) bool {
+	t, slack := g.tally, time.Duration(0)
+	if t.page.After > 0 {
+		// Some owner of a large key is always about to end, and that must not spoil every walk.
+		slack = r.Expires().Sub(r.Issued()) / lastShare
+	}
+	// A holder's page has only what is live, whereas a cache's is from a while ago.
+	listed := !t.cached && 2*len(t.owner(r.Version().Owner).places) > t.voters()
+	justOver := r.Live(g.asked.Add(-network.Skew)) && !r.Live(g.asked.Add(-slack))
+	return r.Live(g.env.EarliestNow().Add(slack)) || (listed && justOver)
 }
 
 // renewalMayBeLate reports whether a version has just run out while most of its home answers late. Its owner's

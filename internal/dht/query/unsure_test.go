@@ -15,23 +15,25 @@ import (
 // These tests are of the promise that "not found" and an empty cursor mean that there is no more.
 
 func TestAFastClockDeniesNoRecord(t *testing.T) {
-	for ahead, want := range map[time.Duration]error{3 * time.Minute: ErrUnsure, 0: ErrNotFound} {
+	type clock struct{ ahead, spread time.Duration }
+	for c, want := range map[clock]error{{3 * time.Minute, 0}: ErrUnsure, {0, time.Minute}: ErrUnsure, {}: ErrNotFound} {
 		s := newScene(24)
 		owner := s.Add(2)
 		lifetime := owner.Sign(key, 0).Expires().Sub(s.Now())
 		records := []record.Record{owner.Sign(key, lifetime+time.Minute)}
 		serve(s.nodes, func(q *rpc.Inquiry) { q.Reply(&wire.Answer{Replica: true, Whole: true, Records: records}) })
 		s.Finder.Env.SetClockState(env.ClockAgreed)
-		s.Finder.Env.SetClockAhead(ahead)
+		s.Finder.Env.SetClockAhead(c.ahead)
+		s.Finder.Env.SetClockSpread(c.spread)
 		if a, _ := s.read(Query{}); !errors.Is(a.Err, want) {
-			t.Errorf("with a clock that is %v ahead, the error is %v", ahead, a.Err)
+			t.Errorf("with %+v, the error is %v", c, a.Err)
 		}
 	}
 }
 
-// Where clocks differ by minutes, so does what each peer takes for the agreed time.
-func TestARecordIsNotDeniedWhileItIsLiveByMoreHoldersClocksThanLiarsExplain(t *testing.T) {
-	for listing, want := range map[int]error{10: ErrUnsure, 9: ErrNotFound} {
+// A peer that has just started knows of no agreed time.
+func TestARecordIsNotDeniedWhileItIsLiveByMostHoldersClocks(t *testing.T) {
+	for listing, want := range map[int]error{13: ErrUnsure, 12: ErrNotFound} {
 		s := newScene(24)
 		owner := s.Add(2)
 		r := owner.Sign(key, owner.Sign(key, 0).Expires().Sub(s.Now())+time.Minute)
@@ -40,6 +42,24 @@ func TestARecordIsNotDeniedWhileItIsLiveByMoreHoldersClocksThanLiarsExplain(t *t
 		if a, _ := s.read(Query{}); !errors.Is(a.Err, want) {
 			t.Errorf("where %d holders list it, the error is %v", listing, a.Err)
 		}
+	}
+}
+
+func TestAClockThatIsALittleFastSpoilsNoWalk(t *testing.T) {
+	s := newScene(24)
+	_, records := s.versions(3 * wire.MaxLimit)
+	s.hold(s.nodes, records...)
+	ending := s.Add(2).Sign(key, records[0].Expires().Sub(s.Now())+time.Second)
+	tamper(s.nodes, func(get *wire.Get, a *wire.Answer) bool {
+		if get.Limit > 0 && len(a.Records) > 1 {
+			a.Records = []record.Record{ending}
+		}
+		return true
+	})
+	s.Finder.Env.SetClockState(env.ClockAgreed)
+	s.Finder.Env.SetClockAhead(time.Minute)
+	if all, err := s.walk(0); err != nil || among(records, all) != len(records) {
+		t.Errorf("the walk gave %d owners (%v)", among(records, all), err)
 	}
 }
 

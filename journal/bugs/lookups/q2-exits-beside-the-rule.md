@@ -6,12 +6,13 @@
 |---|---|---|---|
 | Caches denied a key on the small side of a partition, and a walk through caches forgot a gap | A group was only asked whether it was unsure, and a fill dropped its doubt if the page was full | A group must be `Whole`. If it only fell short of answers, an empty reading goes home | `TestCachesDoNotDenyAKeyOnTheSmallSideOfAPartition`, `TestAFullPageFromAnUnsureHomeIsCachedAsUnsure` |
 | A first page in a crowd was always whole | The rule was skipped there | The elders have the seats. Without elders a salted home must be `Whole` | `TestANewCrowdDoesNotSpeakForTheSilentElders`, `TestAFirstPageInAnOldCrowdIsWholeOnlyIfItsSaltedHomesAreSure` |
-| `soak-74` had 100 denials. Its clocks are up to 3 minutes off, and its records live for 3.6 | The reader's clock alone decided that a version had run out | Such a version is still not returned. But the page is partial if it is live by the agreed time, or on over two fifths of the voters' pages | `TestAFastClockDeniesNoRecord`, and the seed |
+| `soak-74` had 100 denials. Its clocks are up to 3 minutes off, and its records live for 3.6 | The reader's clock alone decided that a version had run out | Such a version is still not returned. But the page is partial if it may be live by the agreed time, or is on most voters' pages | `TestAFastClockDeniesNoRecord`, and the seed |
 | What was saved in the other IP version was not found | Only a bridge that said "busy" raised a doubt | The doubt stands until a bridge brings an answer | `TestWhatIsSavedInTheOtherIPVersionIsNotDeniedWithoutABridgeThatAnswers` |
 | An IPNS name was not found although its holders were unsure | `copiesOf` dropped the error once it had any copy, even a superseded one | It returns both | `TestAnOldCopyAmongUnsureHoldersDoesNotMakeANameNotFound` |
 | Ten liars denied a key whose honest holders were silent | Two fifths of the seats were enough | At most 13 seats may be open | `TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent` |
 
-For the clocks, the agreed time alone left 5 denials, since it is a median of a few replies. Adding the holders' pages left 1, until known liars were left out of that count.
+For the clocks, the agreed time alone left 5 denials, since it is a median of a few replies. Adding the pages of two fifths of the holders left 1. So the agreed time now has a margin, which is twice the median deviation of the polled clocks. That is nothing where clocks are set automatically, and a minority cannot stretch it.
+A later page disregards a version in the last tenth of its lifetime, or most walks of a large key would end in an error under a clock that is seconds fast.
 
 ## The last row only moves a line
 

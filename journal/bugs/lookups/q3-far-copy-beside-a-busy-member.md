@@ -8,7 +8,7 @@
 
 **Fix.** It now takes evidence that the rest of the home has died: each silent member is gone, or the polls show a third of the network dead. A flooded member says "busy" to some of its requests, so it does not become gone.
 
-**What failed.** I first let any busy member hold far copies off for good unless three fifths of the network were dead. The tests of K9 then failed, since that is its history exactly.
+**What failed.** I first let any busy member hold far copies off for good unless three fifths of the network were dead. A test of K9 then failed, since that is its history exactly.
 
 **What is left.** The only holder of an update may stay busy while the rest of its home is dead. It sends what K9's liar does, so a time-out there would let one liar hide a survivor.
 
