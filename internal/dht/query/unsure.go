@@ -73,7 +73,7 @@ func (g *Reading) renewalMayBeLate() bool {
 	return slices.ContainsFunc(g.tally.dead(now), func(r record.Record) bool { return r.Live(now.Add(-renewalTime)) })
 }
 
-// groupFellShort reports whether too few caches have answered to say that a page is whole, though their home may be sure.
+// groupFellShort reports whether too few caches have answered for a page to be whole. Their home may be sure of it.
 func (g *Reading) groupFellShort() bool {
 	group := g.detour.group
 	return !g.stopped && g.tally.cached && group.Vouched() && !group.Whole()

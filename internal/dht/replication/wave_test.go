@@ -98,7 +98,6 @@ func (h holder) read(key record.Key) *reading {
 			}
 		},
 		Fetched: take,
-		Empty:   func() bool { return r.newest.IsZero() },
 		Done: func(settled bool) {
 			r.over, r.settled, r.sure, r.took = true, settled, settled && l.Whole(), h.env.Since(began)
 		},
