@@ -35,6 +35,7 @@ These decisions replaced parts of the present core and of the gateways. Where on
 | [bulk-repair.md](bulk-repair.md) | What repair costs, change by change |
 | [density.md](density.md) | Repair with 58,000 copies at each holder, and a radius that would not stand still |
 | [filling.md](filling.md) | Why emptied members served early, and how long a member now waits |
+| [key-by-key.md](key-by-key.md) | Why a member doubts only the owners whose edits it has missed, and for how long |
 | [lagging.md](lagging.md) | How a home that comes back together catches up, and what cannot be had |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart |
 | [floods-and-earlier-peers.md](floods-and-earlier-peers.md) | Four floods, each cured by a small memory |

@@ -5,11 +5,11 @@ package dht
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -99,17 +99,54 @@ func shifts(t *testing.T) (w *world, day, night []*node, saved record.Record) {
 	return w, day, night, saved
 }
 
+// expectNoDenial fails if any of the readers is told, within a time, that the first key has no records.
+func (w *world) expectNoDenial(readers []*node, lasts time.Duration) {
+	w.Helper()
+	for began, i := w.now, 0; w.now.Sub(began) < lasts; i++ {
+		if errors.Is(readers[i%len(readers)].find(content(0)).Err, ErrNotFound) {
+			w.Fatalf("after %v a saved key is not found", w.now.Sub(began))
+		}
+		w.run(lasts / 50)
+	}
+}
+
 func TestSleepersWhoReturnWithEmptyDisksMakeNobodyDenyTheirKey(t *testing.T) {
 	t.Parallel()
-	w, day, night, _ := shifts(t)
-	for _, n := range night[1:3] {
-		n.kill()
-		clear(n.saved)
-		n.paused = false
-		n.start()
+	for _, emptied := range []int{2, 8} {
+		w, day, night, saved := shifts(t)
+		for _, n := range night[1:][:emptied] {
+			n.paused = false
+			n.restartOn(map[Entry]string{})
+		}
+		w.expectNoDenial(day, 2*time.Minute)
+		w.add().start()
+		w.expectNoDenial(day, time.Minute)
+		for _, n := range slices.Concat(day, night[1:][:emptied]) {
+			n.restartOn(n.saved)
+		}
+		w.expectNoDenial(day, 2*time.Minute)
+		night[0].resume()
+		w.run(time.Minute)
+		day[0].expect(content(0), saved)
 	}
-	w.run(2 * time.Minute)
-	knownbug.Shows(t, "U8", errors.Is(day[0].find(content(0)).Err, ErrNotFound), "a key that seven sleepers hold is not found")
+}
+
+func TestAHomeThatLosesItsDisksDeniesNothingWhileItsLastHolderIsListed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	away, holder := w.nodes[0], w.nodes[11]
+	away.stop()
+	saved := w.nodes[1].save(provide(0))
+	holder.paused = true
+	away.start()
+	for _, n := range w.nodes[1:11] {
+		n.restartOn(map[Entry]string{})
+	}
+	w.expectNoDenial(w.nodes[:11], 12*time.Minute)
+	holder.resume()
+	w.run(time.Minute)
+	away.expect(content(0), saved)
+	away.expect(content(1))
 }
 
 func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T) {
@@ -141,4 +178,67 @@ func TestAListOfMembersThatCannotBeReadDoesNotStopAStart(t *testing.T) {
 	n.restartOn(n.saved)
 	n.awaitServing()
 	n.expect(content(0), saved)
+}
+
+func TestAMemberThatHasLostAFileOfItsVaultDeniesNoKey(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	n, reader := w.nodes[0], w.addBehindNAT()
+	n.adjust = func(cfg *Config) { cfg.Resident = 1 }
+	n.restartOn(n.saved)
+	w.run(time.Minute)
+	n.restartOn(n.saved)
+	w.run(time.Minute)
+	saved := w.nodes[1].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
+	kill(w.nodes[:10])
+	maps.DeleteFunc(n.saved, func(e Entry, _ string) bool {
+		return e.Shelf == disk.Vault && e.Address() >= disk.SegmentSize
+	})
+	for range 2 {
+		n.restartOn(n.saved)
+		w.expectNoDenial([]*node{reader}, time.Hour)
+	}
+	w.nodes[2].start()
+	w.run(3 * time.Minute)
+	reader.expect(content(0), saved)
+	reader.expect(content(1))
+}
+
+func TestAMemberWhoseDiskTakesWritesAgainCatchesUpBeforeItServes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	n := w.nodes[2]
+	n.full = true
+	w.nodes[1].save(provide(1))
+	saved := w.nodes[1].save(provide(0))
+	w.run(4 * time.Minute)
+	for n.full = false; n.DiskErr() != nil; {
+		w.step()
+	}
+	if n.awaitServing() > 5*time.Second || !n.has(saved) {
+		t.Error("it is slow to serve, or serves without a record that was saved meanwhile")
+	}
+}
+
+func TestAFounderWithoutItsStoreIsSureOnceAnEarlierMemberIsBackThoughAllRecordsHaveExpired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	kill(w.nodes)
+	w.run(72 * time.Hour)
+	w.nodes[0].restartOn(map[Entry]string{})
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	w.run(3 * time.Minute)
+	w.nodes[1].expect(content(0))
+}
+
+func TestAFounderWhoseCommunityIsGoneIsSureOnceAllItsRecordsHaveExpired(t *testing.T) {
+	t.Parallel()
+	w, _, newcomer := movedFounder(t, 2, true)
+	w.nodes[1].kill()
+	w.run(w.rules.MaxLifetime - time.Hour)
+	w.expectNoDenial([]*node{newcomer}, time.Minute)
+	w.run(2 * time.Hour)
+	newcomer.expect(content(1))
 }

@@ -35,6 +35,18 @@ func (s Shelf) String() string {
 	return [...]string{"held", "owned", "marks", "peers", "archive", "vault"}[s]
 }
 
+// ForgotKey is on the shelf Peers.
+const ForgotKey = "forgot"
+
+// Forgot returns the entry that says whether a peer has lost records that it held. A disk that finds itself damaged
+// gives it to the peer at the start.
+func Forgot(forgot bool) Entry {
+	if !forgot {
+		return Entry{Shelf: Peers, Key: ForgotKey}
+	}
+	return Entry{Shelf: Peers, Key: ForgotKey, Value: "1"}
+}
+
 var (
 	// ErrFailed wraps the reason why writes cannot be made.
 	ErrFailed = errors.New("cannot write to the data folder")

@@ -73,14 +73,15 @@ func (ss *sources) unfinished(neighbour keyspace.Point, o Outcome) {
 	s := ss.hear(neighbour, firstPause)
 	s.shares, s.radius = true, o.Radius
 	if o.Compared {
-		s.count, s.counted = o.Count, o.Asked
+		s.count, s.counted, s.stayed = o.Count, o.Asked, o.stayed()
 	}
 }
 
 // finished takes a neighbour with which a session has ended and left nothing.
-func (ss *sources) finished(neighbour keyspace.Point) {
+func (ss *sources) finished(neighbour keyspace.Point, o Outcome) {
 	if s := ss.find(neighbour); s != nil {
 		s.shares = false
+		ss.noteMended(s, o)
 	}
 }
 
@@ -108,6 +109,9 @@ func (ss *sources) gave(holder wire.Contact, r record.Record) {
 	}
 	s := ss.hear(holder.Position, 0)
 	s.given++
+	if s.given == 1 && ss.inDebt(s) {
+		ss.saveDebts()
+	}
 	if ss.r.missed(r.Issued()) {
 		s.lastNews, ss.lastNews = ss.r.env.Now(), ss.r.env.Now()
 		ss.r.catchUp.gathers = ss.r.catchUp.gathers || s.filler
@@ -172,7 +176,7 @@ func (ss *sources) ask(s *source) {
 	case !s.owes && !s.shares:
 		ss.drop(s)
 		return
-	case !listed || slices.Contains(r.reconciling, s.position):
+	case !listed || radius == 0 || slices.Contains(r.reconciling, s.position):
 		ss.endTurn(s, given)
 		return
 	}
@@ -185,7 +189,8 @@ func (ss *sources) ask(s *source) {
 			if s.misses == 0 || likelyDead {
 				s.pause = firstPause
 			}
-			s.misses, s.hadMore = s.misses+1, ss.hadMore(s)
+			mayHaveMore := s.misses == 0 || s.hadMore // Copies that expire here meanwhile show nothing.
+			s.misses, s.hadMore = s.misses+1, mayHaveMore && ss.hadMore(s)
 		case s.busy, !ok && slices.ContainsFunc(s.owed, r.wants): // One that restarts has no place at first.
 			s.heard, s.misses = r.env.Now(), 0
 		case !ok:
@@ -233,7 +238,9 @@ func (ss *sources) endTurn(s *source, given int) {
 	if r.lags() {
 		r.env.After(0, r.Review)
 	}
-	if over := !s.owes && !s.shares; over || r.env.Since(s.heard) >= forgetAfter {
+	missed := ss.silent(s) && ss.there(s)
+	forgotten := r.env.Since(s.heard) >= forgetAfter && !missed
+	if over := !s.owes && !s.shares; over || forgotten {
 		ss.drop(s)
 		return
 	}

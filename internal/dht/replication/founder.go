@@ -1,8 +1,12 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -12,16 +16,40 @@ import (
 
 // Founded says that the network file names the peer, or that it has nobody to join through. It must follow Restore.
 func (r *Repairer) Founded() {
+	r.pioneer = !r.Bare && r.lostSince.IsZero()
 	if r.Bare {
 		r.setLost(r.env.Now())
 	}
 }
 
-// Lost reports whether the peer may be on an island, without its community's records. Time does not end that. But once
-// the island is large enough to save records, it is a network like any other.
+// notePioneers takes a peer's first round. If one whom it has joined through is as new, they found a network together.
+func (r *Repairer) notePioneers(this *round) {
+	r.pioneer = r.pioneer || slices.ContainsFunc(this.neighbours, func(a *attempt) bool {
+		isNew := a.Compared && !a.CaughtUp && !a.forgot()
+		return isNew && !r.forgot && r.isBootstrap(a.with.Position)
+	})
+}
+
+// noteRoot takes a neighbour that has had all its records from somewhere, and has nothing left for the peer. Nobody
+// on an island is that.
+func (r *Repairer) noteRoot(neighbour keyspace.Point) {
+	if r.sourceless() && (r.Bare || r.catchUp.size < record.Quorum) {
+		r.catchUp.roots = append(r.catchUp.roots, neighbour)
+	}
+	if !r.lostSince.IsZero() {
+		r.setLost(time.Time{})
+	}
+}
+
+// Lost reports whether the peer may be on an island, without its community's records. That lasts until those have all
+// expired. But once the island is large enough to save records, it is a network like any other.
 func (r *Repairer) Lost() bool {
 	known := !r.lostSince.IsZero()
 	if !known && !r.sourceless() {
+		return false
+	}
+	since := cmp.Or(r.lostSince, r.catchUp.started)
+	if r.env.Outlived(since, since.Add(r.env.Rules.MaxLifetime+network.Skew)) {
 		return false
 	}
 	live := 0

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -157,29 +156,4 @@ func TestALiarThatFeedsAHomeAndIgnoresReadersHidesItsRecordsOnlyForAWhile(t *tes
 	if got := s.readAll(home, []record.Key{key})[0]; !got.settled || got.newest != saved {
 		t.Errorf("the lookup came to %+v", *got)
 	}
-}
-
-// The members see the same as in the test above.
-func TestAHomeOnOldDisksGivesNoOldVersionHoweverLongTheHolderIsUnheard(t *testing.T) {
-	t.Parallel()
-	w := newRestore(t, 10, 20_000)
-	w.ignoreReaders()
-	w.Advance(indispensableFor)
-	stale := false
-	w.watch(t, 8, 0, func(want record.Record, got *reading) bool {
-		isOld := !got.newest.IsZero() && got.newest != want
-		stale = stale || (got.settled && isOld)
-		return true
-	})
-	knownbug.Shows(t, "U3", stale, "after 3 minutes a lookup settles on the version before the saved one")
-}
-
-func TestAHomeOnOldDisksDoesNotServeWhileTheHolderIsPaused(t *testing.T) {
-	t.Parallel()
-	w := newRestore(t, 10, 6000)
-	w.Advance(30 * time.Second)
-	w.old.Lag = time.Hour
-	w.Advance(2 * time.Minute)
-	early := len(w.owed()) > 0 && slices.ContainsFunc(w.newcomers, holder.CaughtUp)
-	knownbug.Shows(t, "U3", early, "members serve without updates that they know the holder to have")
 }

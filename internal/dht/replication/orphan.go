@@ -57,12 +57,11 @@ func (r *Repairer) orphaned(point keyspace.Point) bool {
 // rooted reports whether the peer can be a source for others: it has had all its records from somewhere, or has them from its disk.
 func (r *Repairer) rooted() bool {
 	c := &r.catchUp
+	c.rooted = c.rooted || (r.keptRecords() && r.startedAs == whole)
 	r.noteLost()
-	if r.Bare && r.sourceless() && c.size < record.Quorum {
-		return false // It may have caught up before it had heard of those who have its records.
-	}
-	onDisk := r.keptRecords() && r.startedAs == whole
-	c.rooted = c.rooted || onDisk || (c.done && !r.anyOrphaned())
+	// So few may be an island, which has yet to hear of those who have its records.
+	mayBeIsland := c.size < record.Quorum && r.sourceless() && !r.pioneer
+	c.rooted = c.rooted || (c.done && !mayBeIsland && !r.anyOrphaned())
 	return c.rooted
 }
 

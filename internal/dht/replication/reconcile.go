@@ -23,12 +23,11 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 		i := slices.Index(r.reconciling, with.Position)
 		r.reconciling = slices.Delete(r.reconciling, i, i+1)
 		if o.Answered && !o.cutShort() && !o.PutOff {
-			r.sources.finished(with.Position)
-			r.catchUp.noteCompared(with.Position, o)
+			r.sources.finished(with.Position, o)
+			r.catchUp.gap.noteCompared(with.Position, o)
 		}
-		isRoot := o.Compared && !o.Rootless && o.Whole()
-		if isRoot && r.Bare && r.sourceless() {
-			r.catchUp.roots = append(r.catchUp.roots, with.Position)
+		if o.Compared && !o.Rootless && o.Whole() {
+			r.noteRoot(with.Position)
 		}
 		if patient && o.PutOff {
 			r.sources.unfinished(with.Position, o)
@@ -172,7 +171,7 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 	if !r.Ball().Has(place.Point) {
 		return place, false, nil
 	}
-	_, update := r.server.Get(place.Point, place.Owner)
+	was, update := r.server.Get(place.Point, place.Owner)
 	hold := r.server.Hold
 	if !update && r.heir.goesLast(place.Point) {
 		hold = r.server.HoldLast
@@ -185,6 +184,9 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 	if news {
 		r.inherit(c.Record)
 		r.sources.gave(from, c.Record)
+	}
+	if news && update {
+		r.sources.corrected(from.Position, was.Record, c.Record)
 	}
 	return place, news, err
 }

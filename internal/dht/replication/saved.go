@@ -31,7 +31,10 @@ const (
 
 // Entries returns what r has on disk.
 func (r *Repairer) Entries() []disk.Entry {
-	entries := []disk.Entry{timeEntry(newKey, r.sources.newUntil), timeEntry(lostKey, r.lostSince), r.standing.entry()}
+	entries := []disk.Entry{
+		timeEntry(newKey, r.sources.newUntil), timeEntry(lostKey, r.lostSince),
+		r.standing.entry(), disk.Forgot(r.forgot), r.sources.debtsEntry(),
+	}
 	return slices.DeleteFunc(entries, func(e disk.Entry) bool { return e.Value == "" })
 }
 
@@ -49,6 +52,26 @@ func (r *Repairer) Restore(saved map[string]string) {
 		r.setStanding(neverCaughtUp)
 	}
 	r.startedAs = r.standing
+	if saved[disk.ForgotKey] != "" {
+		r.Forgot()
+	}
+	r.sources.restoreDebts(saved[debtsKey])
+}
+
+// Forgot says that the peer has lost some or all of the records of an earlier life. It must follow Restore.
+func (r *Repairer) Forgot() {
+	r.setForgot(true)
+	if r.startedAs == whole {
+		r.setStanding(rootless)
+		r.startedAs = rootless
+	}
+}
+
+func (r *Repairer) setForgot(forgot bool) {
+	if r.forgot != forgot {
+		r.forgot = forgot
+		r.Save(disk.Forgot(forgot))
+	}
 }
 
 // keptRecords reports whether the peer has started with records that it had served in an earlier life.
@@ -62,6 +85,9 @@ func (r *Repairer) noteStanding() {
 		r.setStanding(whole)
 	default:
 		r.setStanding(rootless)
+	}
+	if r.forgot && r.CaughtUp() && !r.quorumUnheard(r.Ball()) {
+		r.setForgot(false)
 	}
 }
 

@@ -69,6 +69,11 @@ type sources struct {
 	used     recent.Map[keyspace.Point, timer.Bucket]
 	// newUntil is on disk. A newcomer that restarts in the middle of a hand-over is a newcomer still.
 	newUntil time.Time
+	// corrections are those that anyone has brought, and mended is where the peer has had them all. See debts.go.
+	corrections edits
+	mended      []keyspace.Ball
+	// savedDebts is as the disk has it.
+	savedDebts string
 }
 
 type source struct {
@@ -80,6 +85,8 @@ type source struct {
 	count   int
 	counted keyspace.Distance
 	hadMore bool
+	// stayed says that it then lacked nothing itself.
+	stayed bool
 	// owed are some of the versions that it last said it had to hand over.
 	owed []wire.Listing
 	// where passes the points of all of them, as far from the peer as it was asked about.
@@ -95,6 +102,10 @@ type source struct {
 	// heard is when it last spoke, or else when it was added, and misses counts the calls that it has missed since.
 	heard  time.Time
 	misses int
+	// absent is for how long it has been missing calls, in all.
+	absent time.Duration
+	// corrections are those that it has brought itself.
+	corrections edits
 	// busy says that it has refused the last one.
 	busy bool
 	// given counts the records that it has given and the peer lacked, and gave is when another owner's last came.
@@ -127,8 +138,9 @@ func (ss *sources) name(point keyspace.Point) (named []wire.Source) {
 	for _, s := range relevant {
 		// A holder that has just come on is ahead of its announcement, and has no address that can be trusted.
 		if member, listed := r.contactAt(s.position); listed && len(named) < wire.MaxSources {
-			indispensable := ss.indispensable(s)
-			named = append(named, wire.Source{Contact: member, Needed: ss.needed(s), Indispensable: indispensable})
+			outdates := ss.outdates(s, point)
+			needed, indispensable := outdates || ss.needed(s), outdates || ss.indispensable(s)
+			named = append(named, wire.Source{Contact: member, Needed: needed, Indispensable: indispensable})
 		}
 	}
 	return named
@@ -155,7 +167,7 @@ func (ss *sources) putOriginFirst(list []*source) {
 func (ss *sources) needed(s *source) bool {
 	own, _ := ss.used.Get(s.position)
 	left := max(ss.spent(ss.rationed), ss.spent(own)) < ration
-	return ss.neededSinceStart(s) || (left && ss.handsOver(s))
+	return ss.missed(s) || ss.neededSinceStart(s) || (left && ss.handsOver(s))
 }
 
 // spent returns how much of a ration has yet to be earned back.
@@ -167,8 +179,10 @@ func (ss *sources) spend(b *timer.Bucket) {
 	b.Forgive(now, (ration+time.Minute)*rationRest)
 }
 
-// handsOver reports whether a member has copies to hand over, and has lately shown that by giving one.
-func (ss *sources) handsOver(s *source) bool { return s.owes && ss.lately(s) > 0 && ss.listed(s) }
+// handsOver reports whether a member has copies to hand over, and had lately given one when it was last heard.
+func (ss *sources) handsOver(s *source) bool {
+	return s.owes && s.heard.Sub(s.gave) < givingFor && ss.listed(s) && (!ss.silent(s) || ss.undelivered(s))
+}
 
 func (ss *sources) listed(s *source) bool {
 	_, listed := ss.r.contactAt(s.position)
@@ -180,6 +194,9 @@ func (ss *sources) listed(s *source) bool {
 func (ss *sources) tick() {
 	shared := false
 	for _, s := range ss.all {
+		if s.misses > 0 {
+			s.absent += repairGap
+		}
 		if !ss.handsOver(s) {
 			continue
 		}
@@ -191,21 +208,26 @@ func (ss *sources) tick() {
 	if shared {
 		ss.spend(&ss.rationed)
 	}
+	if !slices.ContainsFunc(ss.all, ss.inDebt) {
+		ss.corrections = nil
+	}
+	ss.saveDebts()
 }
 
-// neededSinceStart reports whether the peer would still be catching up from a source, if it could tell that this is
-// no liar. No stranger can start that time again.
+// neededSinceStart reports whether an original source is still believed for the sake of the peer's start.
 func (ss *sources) neededSinceStart(s *source) bool {
 	lagsFor := ss.r.lags() && ss.fills(s)
 	if !ss.r.catchUp.done || lagsFor {
 		return true
 	}
-	if ss.footing == amongSettled || s.added.Sub(ss.caughtUp) >= settlingTime {
+	if !ss.original(s) {
 		return false
 	}
 	lasts, newcomer := briefly, ss.caughtUp.Before(ss.newUntil)
 	switch {
 	case s.given > 0, newcomer && s.offered, ss.footing == outvoted, newcomer && s.bootstrap:
+		lasts = neededFor
+	case len(ss.corrections) > 0 && ss.inDebt(s):
 		lasts = neededFor
 	case newcomer:
 		lasts = settlingTime
@@ -229,10 +251,14 @@ func (ss *sources) byMerit(a, b *source) int {
 	// Members who lag pass records on to each other, and soon give more than the holder who has them all.
 	rest := func(s *source) int {
 		switch {
+		case ss.missed(s):
+			return math.MaxInt
+		case s.stayed && ss.corrects(s, ss.r.env.Self.Position):
+			return math.MaxInt - 1
 		case !ss.r.lags() || !ss.fills(s):
 			return 0
 		case s.offered || s.count == 0: // It is handing over, or has been too busy to say how many it has.
-			return math.MaxInt
+			return math.MaxInt - 1
 		}
 		return s.count
 	}
@@ -252,7 +278,7 @@ func (ss *sources) covers(s *source, point keyspace.Point) bool {
 	shared, owed := s.shares && s.position.To(point) <= s.radius, ss.mayOwe(s, point)
 	if ss.silent(s) {
 		// After an accident many have died as sources, so each is missed only for what it has shown to have.
-		shared, owed = shared && s.hadMore, s.owes && s.where.Passes(point)
+		shared, owed = shared && ss.unpulled(s), s.owes && s.where.Passes(point)
 	}
 	if !shared && !owed {
 		return false
@@ -276,13 +302,22 @@ func (ss *sources) silent(s *source) bool {
 
 // there reports whether a source answers, or may only be paused and have records that nobody else has brought.
 func (ss *sources) there(s *source) bool {
-	if !ss.silent(s) {
+	if !ss.silent(s) || ss.missed(s) {
 		return true
 	}
-	spoke := s.offered || s.busy
-	untold, unpulled := s.owes && spoke && len(s.owed) == 0, s.shares && s.hadMore
-	undelivered := untold || unpulled || slices.ContainsFunc(s.owed, ss.r.wants)
-	return s.given > 0 && undelivered && ss.needed(s)
+	return s.given > 0 && ss.undelivered(s) && ss.needed(s)
+}
+
+// undelivered reports whether the peer still lacks something of what a silent source last had for it.
+func (ss *sources) undelivered(s *source) bool {
+	spoke := s.offered || (s.busy && s.given > 0)
+	untold := s.owes && spoke && len(s.owed) == 0
+	return untold || ss.unpulled(s) || slices.ContainsFunc(s.owed, ss.r.wants)
+}
+
+// unpulled is undelivered for what was left to pull. A count does not show later versions.
+func (ss *sources) unpulled(s *source) bool {
+	return s.shares && (s.hadMore || ss.corrects(s, ss.r.env.Self.Position))
 }
 
 // need reports whether the peer needs some source for a point.
@@ -297,5 +332,7 @@ func (r *Repairer) complete(point keyspace.Point) bool {
 
 // unsettled reports whether the peer needs any source.
 func (ss *sources) unsettled() bool {
-	return slices.ContainsFunc(ss.all, func(s *source) bool { return ss.there(s) && ss.needed(s) })
+	return slices.ContainsFunc(ss.all, func(s *source) bool {
+		return ss.there(s) && (ss.needed(s) || ss.corrects(s, ss.r.env.Self.Position))
+	})
 }

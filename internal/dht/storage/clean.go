@@ -49,6 +49,8 @@ func (s *Server) clean() {
 	}
 	if start := oldest / disk.SegmentSize * disk.SegmentSize; start > v.start {
 		v.start = start
+		v.segments = slices.DeleteFunc(v.segments, func(n uint64) bool { return n < start/disk.SegmentSize })
+		s.journal.Write(s.SegmentsEntry())
 		s.journal.Write(disk.InVault(start, ""))
 	}
 	v.moves.before = 0

@@ -20,6 +20,8 @@ type vault struct {
 	moves moves
 	// The addresses from start to end are in use.
 	start, end uint64
+	// segments has the number of each that has an entry, in order.
+	segments []uint64
 	// tendFrom is where Neediest looks next.
 	tendFrom wire.Place
 }
@@ -100,6 +102,9 @@ func (s *Server) append(value string) uint64 {
 		s.env.After(0, s.clean)
 	}
 	s.journal.Write(disk.InVault(v.end, value))
+	if v.noteSegment(v.end) {
+		s.journal.Write(s.SegmentsEntry())
+	}
 	v.end += size
 	return v.end - size
 }
@@ -152,8 +157,11 @@ func (s *Store) loadVault(e disk.Entry) error {
 		s.vault = &vault{start: e.Address() / disk.SegmentSize * disk.SegmentSize}
 	}
 	s.vault.end = nextSegment(e.Address())
+	if e.Value == "" {
+		return nil
+	}
+	s.vault.noteSegment(e.Address())
 	switch len(e.Value) {
-	case 0:
 	case endSize:
 		b := []byte(e.Value)
 		point, owner := binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])

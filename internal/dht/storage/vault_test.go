@@ -54,6 +54,9 @@ func (p *pager) boot(now time.Time, quota, above int) {
 	inOrder := func(a, b disk.Entry) int { return cmp.Or(cmp.Compare(a.Shelf, b.Shelf), cmp.Compare(a.Key, b.Key)) }
 	for _, e := range slices.SortedFunc(maps.Keys(p.saved), inOrder) {
 		e.Value = p.saved[e]
+		if e.Shelf == disk.Peers {
+			continue
+		}
 		if err := p.Load(network.ID{}, e); err != nil {
 			panic(err)
 		}

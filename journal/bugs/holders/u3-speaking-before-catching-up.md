@@ -26,7 +26,5 @@
 
 **The same by a timer.** Waiting longer in the first test showed that no restart was needed. After half an hour the members who were off had lapsed, so no listed holder was silent, and the emptied member became sure. It now counts as lost, like the founder. `TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse` shows it.
 
-**Still open: the timers of [lagging](../../lagging.md).** A reader who cannot hear the one good holder, even through others, gets the old version after 3 minutes, and members serve while that holder is paused.
-I tried keeping a holder indispensable for as long as a member lags, once it has given a record and is known to have more. In simulation the old version no longer came after 3 minutes. But a liar who feeds the home and ignores readers then went on hiding saved records, and members still served while the holder was paused. So that was dropped.
-Catching up key by key was not built. The holder would get the same request as a relay already makes, and a liar would ignore it likewise.
-`TestAHomeOnOldDisksGivesNoOldVersionHoweverLongTheHolderIsUnheard` and `TestAHomeOnOldDisksDoesNotServeWhileTheHolderIsPaused` are expected to fail.
+**The same by the timers of [lagging](../../lagging.md).** A reader who could not hear the one good holder got the old version after 3 minutes, or as soon as that holder was paused. New keys were "not found" after 10 minutes, or after one more restart.
+Members now [stay behind key by key](../../key-by-key.md), which also says what that costs and what is still open. The tests are in `replication/debts_test.go`, and `scripts/operator/paused-holder-yields-old-versions.py` shows it on real processes.

@@ -1,0 +1,227 @@
+//go:build !race
+
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// These tests are about the promise that members stay behind on what a holder has proved to have, and on nothing else.
+
+// rightOrUnknown is the judge that takes neither an old version nor "not found".
+func rightOrUnknown(want record.Record, got *reading) bool {
+	return got.newest == want || !got.settled || (got.newest.IsZero() && !got.sure)
+}
+
+func TestAHomeOnOldDisksGivesNoOldVersionHoweverLongTheHolderIsUnheard(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 20_000)
+	w.ignoreReaders()
+	w.Advance(indispensableFor)
+	w.watch(t, 8, 0, rightOrUnknown)
+}
+
+func TestAHomeOnOldDisksGivesNoOldVersionHoweverLongTheHolderIsBusy(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 4000)
+	w.Advance(20 * time.Second)
+	w.old.Serve, w.stalled = tooBusy, true
+	w.stall()
+	for range 4 {
+		w.renew(append(slices.Clone(w.newcomers), w.old)...)
+		w.Advance(10 * time.Minute)
+		w.watch(t, 8, 0, rightOrUnknown)
+	}
+}
+
+func TestAHomeOnOldDisksDoesNotServeWhileTheHolderIsPaused(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 6000)
+	others := w.Add(1).Sign(key, 30*time.Minute)
+	for _, h := range w.newcomers {
+		h.give(others)
+	}
+	w.Advance(30 * time.Second)
+	w.part(w.old)
+	for _, pause := range []time.Duration{2 * time.Minute, 20 * time.Minute} {
+		w.renew(w.newcomers...)
+		w.Advance(pause / 2)
+		w.renew(w.newcomers...)
+		w.Advance(pause / 2)
+		w.watch(t, 8, 0, rightOrUnknown)
+		for _, r := range w.owed() {
+			serves := func(h holder) bool { return h.Duty(r.Key().Point(h.env.Network, 0)) > storage.Lagging }
+			if slices.ContainsFunc(w.newcomers, serves) {
+				t.Fatal("a member serves a key without an update that it knows the holder may have")
+			}
+		}
+		if got := w.readAll(w.newcomers, []record.Key{key})[0]; !got.settled || got.newest != others {
+			t.Errorf("the lookup of another owner's key came to %+v", *got)
+		}
+	}
+}
+
+// pause cuts the holder off, and fails if any answer is wrong in the next 13 minutes.
+func (w *wave) pause(t *testing.T) {
+	t.Helper()
+	w.part(w.old)
+	for _, wait := range []time.Duration{0, 6 * time.Minute, 6 * time.Minute} {
+		w.renew(w.newcomers...)
+		w.Advance(wait)
+		w.watch(t, 8, 20*time.Second, rightOrUnknown)
+	}
+}
+
+func TestEmptiedMembersDenyNothingWheneverTheHolderIsPaused(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{10, 21, 54} {
+		for _, after := range []time.Duration{3 * time.Second, 15 * time.Second} {
+			t.Run(fmt.Sprint(members, after), func(t *testing.T) {
+				w := newRestore(t, members, 4000)
+				for i, h := range w.newcomers {
+					h.server.Restore(nil)
+					w.newcomers[i] = w.restart(t, h)
+				}
+				w.Advance(after)
+				w.pause(t)
+			})
+		}
+	}
+}
+
+func TestMembersWhoHaveEachHadOneUpdateGiveNoOldVersionWhileTheHolderIsPaused(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{10, 21, 54} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			w := newRestore(t, members, 4000)
+			for _, h := range w.newcomers {
+				for !slices.ContainsFunc(w.records, h.has) {
+					w.Advance(time.Second)
+				}
+			}
+			w.pause(t)
+		})
+	}
+}
+
+// settlesOnAnOldVersion reports whether any of a few lookups does.
+func (w *wave) settlesOnAnOldVersion(t *testing.T) (stale bool) {
+	w.watch(t, 8, 0, func(want record.Record, got *reading) bool {
+		stale = stale || !rightOrUnknown(want, got)
+		return true
+	})
+	return stale
+}
+
+// The members see the same as beside a liar in TestOneLiarsWordMisleadsAHomeThatHasRestartedOnlyBriefly.
+func TestAHomeOnOldDisksGivesNoOldVersionIfTheHolderStopsBeforeAnyUpdateHasCome(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 100)
+	w.old.Serve = tooBusy
+	w.Advance(time.Minute)
+	knownbug.Shows(t, "U3", w.settlesOnAnOldVersion(t), "a lookup settles on the version before the saved one")
+}
+
+// The members see the same as in TestALiarPutsOnlyItsOwnRecordsInDoubt.
+func TestAHomeOnOldDisksGivesNoOldVersionUnderAKeyWithTwoOwners(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 4000)
+	w.Advance(20 * time.Second)
+	w.part(w.old)
+	w.records = w.owed()[:1]
+	other := w.Add(1).Sign(w.records[0].Key(), 30*time.Minute)
+	for _, h := range w.newcomers {
+		h.give(other)
+	}
+	knownbug.Shows(t, "U3", w.settlesOnAnOldVersion(t), "a lookup settles on the version before the saved one")
+}
+
+func TestMembersWhoRestartWhileTheHolderIsPausedStayBehind(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 6000)
+	w.Advance(20 * time.Second)
+	w.part(w.old)
+	w.restartAll(t)
+	w.Advance(5 * time.Minute)
+	w.watch(t, 8, 0, rightOrUnknown)
+	w.stalled = false
+	w.part()
+	w.Advance(5 * time.Minute)
+	if n := missing(w.newcomers, w.records); n > 0 || w.newcomers[0].sources.savedDebts != "" {
+		t.Errorf("in the end %d copies are missing, and the disk has %q", n, w.newcomers[0].sources.savedDebts)
+	}
+}
+
+func TestMembersWhoNeverHeardThePausedHolderDoNotOutvoteThoseWhoDid(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 16, 6000)
+	w.Advance(20 * time.Second)
+	w.part(w.old)
+	w.Advance(time.Minute)
+	for i, h := range w.newcomers[:4] {
+		w.newcomers[i] = w.restart(t, h)
+	}
+	w.watch(t, 8, 2*time.Minute, rightOrUnknown)
+}
+
+func TestSettledMembersDenyNothingWhileAHolderIsPausedInAHandOver(t *testing.T) {
+	t.Parallel()
+	w := newCommunity(24)
+	w.saveApart(8000)
+	w.part()
+	w.Advance(90 * time.Second)
+	w.renew(w.newcomers...)
+	w.part(w.old)
+	w.Advance(11 * time.Minute)
+	w.expectNoDenial(t, 0)
+}
+
+// The liar has a record under the victim's key, and proves that it has edits of its own which the home has missed.
+func TestALiarPutsOnlyItsOwnRecordsInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(*rpc.Inquiry){"busy": tooBusy, "silent": rpctest.Silent} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(10)
+			liar, saved, home := s.nodes[0], s.Add(1).Sign(key, 15*time.Minute), s.settle(s.nodes[1:])
+			liar.Serve = rpctest.Always(owing)
+			for i := range home {
+				home[i].give(saved)
+				home[i].give(liar.Sign(key, 15*time.Minute))
+				home[i].give(liar.Sign(keyOf(0), 15*time.Minute))
+				home[i].give(liar.Sign(keyOf(1), 15*time.Minute))
+				home[i] = s.restart(t, home[i])
+			}
+			s.Advance(5 * time.Second)
+			for _, h := range home {
+				liar.Ask(h.Node, &wire.Offer{
+					More: true, Listed: []wire.Listing{{Place: wire.Place{Point: h.Position}, Seq: 1}},
+					Copies: []wire.Store{{Record: liar.Sign(keyOf(0), time.Minute)}},
+				})
+			}
+			liar.Serve = lie
+			s.Advance(time.Minute)
+			if own := keyOf(1).Point(liar.Env.Network, 0); home[0].Duty(own) != storage.Lagging {
+				t.Error("the liar has proved nothing, so the rule is not tested")
+			}
+			if got := s.readAll(home, []record.Key{key})[0]; !got.settled || home[0].Duty(s.point) != storage.Replica {
+				t.Errorf("the lookup came to %+v, and a member has duty %d", *got, home[0].Duty(s.point))
+			}
+			for range 4 {
+				s.renew(home...)
+				s.Advance(membership.Lifetime / 4)
+			}
+			s.expectAbsent(t, home, slowly)
+		})
+	}
+}
