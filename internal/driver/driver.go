@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
-	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/alarm"
@@ -97,7 +96,7 @@ type Driver struct {
 	watches  map[dht.Call]func(dht.Result)
 	backlog  []dht.Entry      // not yet durable, the oldest first
 	pressing bool             // the backlog must not wait for more
-	reads    chan disk.Read   // nil until there is one
+	reads    chan queuedRead  // nil until there is one
 	machine  []netip.AddrPort // its own addresses
 	mapping  portmap.Mapping
 	stopped  bool

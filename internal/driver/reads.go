@@ -19,17 +19,26 @@ type vault interface {
 // maxReaders is how many reads a disk is given at once.
 const maxReaders = 4
 
+// A queuedRead has a timer that fails it, also if the reads before it are stuck.
+type queuedRead struct {
+	disk.Read
+	stalled *time.Timer
+}
+
 // queueReads hands the core's reads to goroutines of their own, so that a slow disk holds up only the requests that
-// need it. The core bounds how many are out, so the queue always has room.
+// need it.
 func (d *Driver) queueReads() {
 	if len(d.out.Reads) > 0 && d.reads == nil {
-		d.reads = make(chan disk.Read, dht.MaxReads)
+		d.reads = make(chan queuedRead, dht.MaxReads)
 		for range maxReaders {
 			d.workers.Go(d.read)
 		}
 	}
 	for _, r := range d.out.Reads {
-		d.reads <- r
+		select {
+		case d.reads <- queuedRead{r, time.AfterFunc(stallAfter, func() { d.fetched(r.Failed(errSlow)) })}:
+		default: // The queue is full of reads that have timed out, and this one will too.
+		}
 	}
 	if d.stopped && d.reads != nil {
 		close(d.reads)
@@ -38,15 +47,15 @@ func (d *Driver) queueReads() {
 
 func (d *Driver) read() {
 	for r := range d.reads {
-		answer := func(reading disk.Reading) bool {
-			return d.step(func(now time.Time) { d.core.Fetched(now, reading) })
-		}
-		stalled := time.AfterFunc(stallAfter, func() { answer(r.Failed(errSlow)) })
-		reading := d.disk.(vault).Fetch(r)
-		if stalled.Stop() && !answer(reading) {
+		reading := d.disk.(vault).Fetch(r.Read)
+		if r.stalled.Stop() && !d.fetched(reading) {
 			return
 		}
 	}
+}
+
+func (d *Driver) fetched(reading disk.Reading) bool {
+	return d.step(func(now time.Time) { d.core.Fetched(now, reading) })
 }
 
 // ReadHeld returns the records that the peer holds at some places. It leaves out those that are gone.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,8 @@ const (
 	minute                = 60_000
 	// It has 1<<bits pages, and doubles when one overflows. The most are 256 MiB, for about 10 million marks.
 	leastBits, mostBits = 6, 16
+	// foldTries is explained at Store.fold. The log is read back and synced before each, so the disk is there.
+	foldTries = 30
 )
 
 var errOverflow = errors.New("a page of the archive is full")
@@ -113,7 +116,23 @@ func inArchive(e dht.Entry) bool { return e.Shelf == disk.Archive }
 func (s *Store) archivePath() string { return filepath.Join(filepath.Dir(s.path), archiveName) }
 
 // fold adds to the archive, and may be tried again if it fails. An archive that is missing or has missed a fold is begun anew.
+// All writes wait for it, so after foldTries the file is copied without what cannot be read, which goes under a floor.
 func (s *Store) fold(f disk.Fold) error {
+	if s.failedFolds >= foldTries {
+		if err := copyAround(s.system, s.archivePath(), s.archivePath()); err != nil {
+			return err
+		}
+	}
+	err := s.addToArchive(f)
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
+		s.failedFolds++
+	} else {
+		s.failedFolds = 0
+	}
+	return err
+}
+
+func (s *Store) addToArchive(f disk.Fold) error {
 	path := s.archivePath()
 	a, err := openArchive(s.system, path)
 	if err == nil && (f.Top == 0 || a.folds+1 < f.Number) {

@@ -145,7 +145,9 @@ func TestTheArchiveIsStillAskedAfterASalvageHasLostItsFloors(t *testing.T) {
 	journal := disk.NewJournal(reader, &writes)
 	marks := query.NewMarks(reader, journal)
 	for _, e := range entries {
-		check(t, marks.Restore(e))
+		if e.Shelf == disk.Marks {
+			check(t, marks.Restore(e))
+		}
 	}
 	unseen := []record.Record{net.Add(2).Sign(record.ProvidersOf([]byte("key")), 0)}
 	marks.Recall(unseen, func(error) {})

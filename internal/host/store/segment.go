@@ -34,6 +34,8 @@ type segment struct {
 	file atomic.Pointer[handle]
 	// sound says that the last write succeeded.
 	sound bool
+	// scratched says that the start has found bad sectors in it.
+	scratched bool
 }
 
 const segmentName = "%08d-%08x"
@@ -63,11 +65,21 @@ func (s *segment) resume() error {
 	if err != nil {
 		return err
 	}
-	durable, err := durableEnd(all)
+	patched := &patchedReader{file: all}
+	from, err := durableEnd(patched.whole())
 	if err != nil {
 		return err
 	}
-	return writeAgain(file, durable, all.Size())
+	if _, err := io.Copy(io.Discard, io.NewSectionReader(patched, from, max(all.Size()-from, 0))); err != nil {
+		return err
+	}
+	for _, to := range append(patched.bad, all.Size()) {
+		if err := writeAgain(file, from, to); err != nil {
+			return err
+		}
+		from = max(from, to+sector)
+	}
+	return nil
 }
 
 // durableEnd returns how far a segment is known to be durable.
@@ -79,8 +91,8 @@ func durableEnd(file *io.SectionReader) (int64, error) {
 	return h.end, err
 }
 
-// withAdvice says what to do if a segment cannot be read at a start. Only the operator can tell a bad sector from a
-// disk that will be back, and without the missing part the peer would deny records or give their older versions.
+// withAdvice says what to do if much of a segment cannot be read at a start. Only the operator can tell a ruined file
+// from a disk that will be back.
 func (s *segment) withAdvice(err error) error {
 	if failure, ok := errors.AsType[*fs.PathError](err); !ok || failure.Op != "read" {
 		return err
@@ -92,15 +104,7 @@ func (s *segment) withAdvice(err error) error {
 
 // salvage makes the file anew from what can be read of the one that the operator has called damaged.
 func (s *segment) salvage() error {
-	left, err := readDamaged(s.system, s.path+damagedSuffix)
-	if err != nil {
-		return err
-	}
-	err = s.system.Replace(s.path, func(f File) error {
-		_, err := f.WriteAt(left, 0)
-		return err
-	})
-	if err != nil {
+	if err := copyAround(s.system, s.path+damagedSuffix, s.path); err != nil {
 		return err
 	}
 	return os.Rename(s.path+damagedSuffix, s.path+salvagedSuffix)
@@ -126,7 +130,11 @@ func (s *segment) close() error {
 
 func (s *segment) remove() error {
 	_ = s.close() // Nothing in it is needed, and Windows cannot delete an open file.
-	if err := os.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	remove := os.Remove
+	if s.scratched { // Its bad sectors would otherwise go to the next file.
+		remove = func(path string) error { return os.Rename(path, path+salvagedSuffix) }
+	}
+	if err := remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.system.SyncFolder(filepath.Dir(s.path))
@@ -251,7 +259,10 @@ func (s *segment) scan(keep func(dht.Entry)) (damaged int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return s.scanFrom(all, keep)
+	patched := &patchedReader{file: all}
+	damaged, err = s.scanFrom(patched.whole(), keep)
+	s.scratched = len(patched.bad) > 0
+	return max(damaged, int64(len(patched.bad))*sector), err
 }
 
 func (s *segment) scanFrom(file *io.SectionReader, keep func(dht.Entry)) (damaged int64, err error) {

@@ -8,8 +8,6 @@
 package store
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +17,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -59,7 +55,7 @@ const (
 type Store struct {
 	system System
 	path   string
-	lock   *flock.Flock
+	lock   folderLock
 	// folder and locked are the folder and the lock's file, as they were when it was locked.
 	folder, locked fs.FileInfo
 
@@ -73,6 +69,8 @@ type Store struct {
 	// compaction is nil unless one has paused.
 	compaction *compaction
 	vault      vault
+	// failedFolds counts the tries in a row at which a part of the archive could not be read.
+	failedFolds int
 }
 
 // Open locks dir and returns its store, which it has checked for damage.
@@ -80,11 +78,9 @@ func Open(dir string) (*Store, error) { return OpenOn(OS{}, dir) }
 
 // OpenOn is Open on any System.
 func OpenOn(system System, dir string) (*Store, error) {
-	s := &Store{system: system, path: filepath.Join(dir, Name), lock: flock.New(filepath.Join(dir, "lock"))}
-	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
-	defer cancel()
-	_, err := s.lock.TryLockContext(ctx, lockWait/20)
-	if errors.Is(err, context.DeadlineExceeded) {
+	s := &Store{system: system, path: filepath.Join(dir, Name), lock: newFolderLock(dir)}
+	err := s.lock.take()
+	if errors.Is(err, ErrInUse) {
 		return nil, fmt.Errorf("%w: another node runs in %s; stop it, or give this one a folder of its own", ErrInUse, dir)
 	}
 	if err != nil {
@@ -117,7 +113,10 @@ func (s *Store) begin() error {
 		return s.Replace(func(func(dht.Entry) bool) {})
 	}
 	if err == nil {
-		err = s.replace(func(keep func(dht.Entry)) error { return errors.Join(salvage(old, keep), s.coverArchive(keep)) })
+		err = s.replace(func(keep func(dht.Entry)) error {
+			defer keep(disk.Forgot(true))
+			return errors.Join(salvage(old, keep), s.coverArchive(keep))
+		})
 	}
 	if err != nil {
 		return err
@@ -190,7 +189,7 @@ func (s *Store) Check() {
 // inPlace reports whether the next start would find the file that is being written to, and the lock that guards it.
 func (s *Store) inPlace() bool {
 	open, _ := s.file.Stat()
-	return names(s.path, open) && names(s.lock.Path(), s.locked)
+	return names(s.path, open) && names(s.lock.file.Path(), s.locked)
 }
 
 func names(path string, file fs.FileInfo) bool {
@@ -200,7 +199,7 @@ func names(path string, file fs.FileInfo) bool {
 
 func (s *Store) noteLock() {
 	s.folder, _ = os.Stat(filepath.Dir(s.path))
-	s.locked, _ = os.Stat(s.lock.Path())
+	s.locked, _ = os.Stat(s.lock.file.Path())
 }
 
 // Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.
@@ -328,13 +327,13 @@ func (s *Store) regain() error {
 	if !s.lost {
 		return nil
 	}
-	if _, err := os.Stat(s.lock.Path()); err != nil && !names(filepath.Dir(s.path), s.folder) {
+	if _, err := os.Stat(s.lock.file.Path()); err != nil && !names(filepath.Dir(s.path), s.folder) {
 		return err
 	}
-	_ = s.lock.Close() // It may have died with the disk.
-	s.lock = flock.New(s.lock.Path())
-	if locked, err := s.lock.TryLock(); !locked {
-		return cmp.Or(err, ErrInUse)
+	_ = s.lock.release() // It may have died with the disk.
+	s.lock = newFolderLock(filepath.Dir(s.path))
+	if err := s.lock.take(); err != nil {
+		return err
 	}
 	s.noteLock()
 	s.lost = false
@@ -342,7 +341,7 @@ func (s *Store) regain() error {
 }
 
 // Close releases the folder.
-func (s *Store) Close() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.Close()) }
+func (s *Store) Close() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.release()) }
 
 // Newer returns the error for a store in dir that is whole, and that this release cannot make sense of for the given reason.
 func Newer(dir string, reason error) error {

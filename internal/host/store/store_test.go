@@ -241,7 +241,7 @@ func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
 			t.Fatalf("with %s damaged: %v", name, err)
 		}
 		check(t, os.Rename(path, path+damagedSuffix))
-		open(t, dir, model{}.with(c.kept))
+		open(t, dir, model{}.with(c.kept).with([]dht.Entry{disk.Forgot(true)}))
 	}
 }
 
@@ -340,7 +340,7 @@ func TestABadSectorCostsLittleOfACompactedLog(t *testing.T) {
 
 func TestALogThatIsDeletedWithItsLockIsWrittenAnew(t *testing.T) {
 	s := open(t, t.TempDir(), nil)
-	if os.Remove(s.path) != nil || os.Remove(s.lock.Path()) != nil {
+	if os.Remove(s.path) != nil || os.Remove(s.lock.file.Path()) != nil {
 		t.Skip("this system does not delete an open file")
 	}
 	s.Check()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -10,14 +11,16 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-// A scratchedSystem cannot read one byte of the files whose paths begin with prefix, unless that is empty.
+// A scratchedSystem cannot read one byte, and so many more, of the files whose paths begin with prefix, unless that
+// is empty.
 type scratchedSystem struct {
 	OS
-	prefix string
-	at     int64
+	prefix   string
+	at, more int64
+	// only, if set, is the one file that is scratched. Another in its place lies elsewhere on the disk.
+	only os.FileInfo
 }
 
 type scratchedFile struct {
@@ -35,7 +38,10 @@ func (s *scratchedSystem) Open(path string, flags int) (File, error) {
 
 func (f scratchedFile) ReadAt(b []byte, at int64) (int, error) {
 	s := f.system
-	touches := at <= s.at && s.at < at+int64(len(b))
+	touches := at <= s.at+s.more && s.at < at+int64(len(b))
+	if info, _ := f.Stat(); s.only != nil && !os.SameFile(info, s.only) {
+		touches = false
+	}
 	if touches && s.prefix != "" && strings.HasPrefix(f.Name(), s.prefix) {
 		return 0, &os.PathError{Op: "read", Path: f.Name(), Err: syscall.EIO}
 	}
@@ -43,12 +49,12 @@ func (f scratchedFile) ReadAt(b []byte, at int64) (int, error) {
 }
 
 func TestASegmentThatCannotBeReadLosesNothingUntilItsOperatorSaysSo(t *testing.T) {
-	dir, entries := t.TempDir(), inSegment(0, 200)
+	dir, entries := t.TempDir(), inSegment(0, 2000)
 	s := open(t, dir, nil)
 	check(t, errors.Join(s.Write(entries), s.Close()))
 	path := s.vault.segments[0].path
 	start := func(scratched string) (kept int, _ error) {
-		s, err := OpenOn(&scratchedSystem{prefix: scratched, at: 5 * sector}, dir)
+		s, err := OpenOn(&scratchedSystem{prefix: scratched, at: 5 * sector, more: mostBadSectors * sector}, dir)
 		check(t, err)
 		err = s.Read(func(e dht.Entry) {
 			if slices.Contains(entries, e) {
@@ -65,21 +71,87 @@ func TestASegmentThatCannotBeReadLosesNothingUntilItsOperatorSaysSo(t *testing.T
 	}
 	check(t, os.Rename(path, path+damagedSuffix))
 	for range 2 {
-		if kept, err := start(path + damagedSuffix); err != nil || kept < len(entries)-sector/200-1 {
+		if kept, err := start(path + damagedSuffix); err != nil || kept < len(entries)-(mostBadSectors+1)*sector/200-1 {
 			t.Errorf("after the salvage it has %d entries (%v)", kept, err)
 		}
 	}
 }
 
 func TestAStartSurvivesABadSectorInTheVault(t *testing.T) {
-	dir := t.TempDir()
+	dir, entries := t.TempDir(), inSegment(0, 200)
 	s := open(t, dir, nil)
-	check(t, errors.Join(s.Write(inSegment(0, 200)), s.Close()))
-	s, err := OpenOn(&scratchedSystem{prefix: s.vault.dir, at: 5 * sector}, dir)
+	check(t, errors.Join(s.Write(entries), s.Close()))
+	for _, at := range []int64{0, 5 * sector} {
+		s, err := OpenOn(&scratchedSystem{prefix: s.vault.dir, at: at}, dir)
+		check(t, err)
+		var got []dht.Entry
+		check(t, errors.Join(s.Read(func(e dht.Entry) { got = append(got, e) }), s.Close()))
+		if told := slices.Contains(got, disk.Forgot(true)); !told || len(got) < len(entries)-sector/200 {
+			t.Errorf("it has %d entries, and tells the peer that some are lost: %t", len(got), told)
+		}
+	}
+	if _, got := reopened(t, dir); !slices.Equal(got[:len(got)-1], entries) {
+		t.Errorf("once the sector can be read it has %d entries", len(got)-1)
+	}
+}
+
+// A fickleFile fails the reads whose numbers lie in a range.
+type fickleFile struct{ reads, from, to int }
+
+func (f *fickleFile) ReadAt(b []byte, _ int64) (int, error) {
+	f.reads++
+	if f.from <= f.reads && f.reads <= f.to {
+		return 0, syscall.EIO
+	}
+	return len(b), nil
+}
+
+func TestADiskThatIsAwayForAnyStretchHasNoBadSectors(t *testing.T) {
+	const sectors = 8
+	for from := range 2 * sectors {
+		for to := from; to <= 2*sectors; to++ {
+			if bad, _ := badSectors(io.NewSectionReader(&fickleFile{0, from, to}, 0, sectors*sector)); bad != nil {
+				t.Fatalf("if reads %d to %d fail, %v are given up", from, to, bad)
+			}
+		}
+	}
+}
+
+func TestABadSectorInTheArchiveStopsWritesOnlyForAWhile(t *testing.T) {
+	for at, least := range map[int64]uint64{0: foldSize, 3 * pageSize: foldSize * 19 / 10} {
+		system := &scratchedSystem{at: at}
+		s, err := OpenOn(system, t.TempDir())
+		check(t, err)
+		check(t, s.Write(foldOf(1)))
+		system.prefix, system.only = s.archivePath(), statOf(t, s.archivePath())
+		check(t, os.Link(s.archivePath(), s.path+".old")) // So no new file gets its number.
+		for range foldTries {
+			if s.Write(foldOf(2)) == nil {
+				t.Fatal("marks are given up too soon")
+			}
+		}
+		check(t, s.Write(foldOf(2)))
+		if exact := inquire(t, s, 2); exact < least {
+			t.Errorf("%d marks came back", exact)
+		}
+		check(t, errors.Join(s.Write(foldOf(3)), s.Close()))
+	}
+}
+
+func statOf(t *testing.T, path string) os.FileInfo {
+	info, err := os.Stat(path)
 	check(t, err)
-	err = s.Read(func(dht.Entry) {})
-	check(t, s.Close())
-	knownbug.Shows(t, "U7", errors.Is(err, syscall.EIO), "the start fails until the operator has renamed the file")
+	return info
+}
+
+func TestASecondNodeIsKeptOutThoughTheLockFileIsDeleted(t *testing.T) {
+	dir := t.TempDir()
+	if os.Remove(open(t, dir, nil).lock.file.Path()) != nil {
+		t.Skip("this system does not delete an open file")
+	}
+	if _, err := Open(dir); !errors.Is(err, ErrInUse) {
+		t.Errorf("the second start ends with %v", err)
+	}
 }
 
 func TestAnArchiveThatCannotBeReadSaysSoAndLosesNoMark(t *testing.T) {

@@ -46,7 +46,12 @@ func (v *vault) open(system System, dir string) error {
 	for _, file := range listed {
 		name, damaged := strings.CutSuffix(file.Name(), damagedSuffix)
 		s, ok := v.segmentNamed(name)
-		if !ok || v.segments[s.number] != nil { // A salvage that was cut short leaves both files.
+		if !ok {
+			continue
+		}
+		if v.segments[s.number] != nil {
+			// A salvage that was cut short leaves both files. If this fails, the next start tries again.
+			_ = os.Rename(s.path+damagedSuffix, s.path+salvagedSuffix)
 			continue
 		}
 		v.segments[s.number] = s
@@ -74,6 +79,9 @@ func (v *vault) read(keep func(dht.Entry)) error {
 			return v.segments[n].withAdvice(err)
 		}
 		v.damaged += damaged
+	}
+	if v.damaged > 0 {
+		keep(disk.Forgot(true))
 	}
 	if len(numbers) > 0 {
 		keep(disk.InVault((slices.Max(numbers)+1)*disk.SegmentSize, ""))
