@@ -35,9 +35,10 @@ func (n *Node) SetNames(names map[Key]string) error {
 	// sound disk. It counts ticks, so a time in which the process does not run counts as one.
 	written, ticks := make(chan error, 1), time.Tick(time.Second)
 	steps, idle := n.names.Steps(), time.Duration(0)
-	for turn := n.naming; ; turn = nil {
+	for turn := n.naming; ; {
 		select {
 		case turn <- struct{}{}:
+			turn = nil
 			go func() {
 				written <- n.writeNames(byText)
 				<-n.naming

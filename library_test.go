@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/files"
 )
@@ -54,8 +55,8 @@ func TestANodeStartsThoughItsNamesCannotBeRead(t *testing.T) {
 }
 
 // So many keys rest, have their names on disk, and are sorted there. Without a folder each page takes a pass instead.
-// It runs alone, because the other tests' networks can starve its node until that takes its disk for stalled.
 func TestALargeLibraryIsListedInOrderAfterARestart(t *testing.T) {
+	t.Parallel()
 	cfg := Config{Dir: t.TempDir(), Network: NewDevnet()}
 	n := start(t, cfg)
 	var keys []Key
@@ -90,4 +91,12 @@ func TestALargeLibraryIsListedInOrderAfterARestart(t *testing.T) {
 			t.Errorf("sorting in %s lists %d keys of %d, or others, or in another order", dir, len(got), len(want))
 		}
 	}
+}
+
+func TestNamesThatWaitForAnotherCallAreWritten(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Dir: t.TempDir(), Network: NewDevnet()})
+	n.naming <- struct{}{}
+	time.AfterFunc(1500*time.Millisecond, func() { <-n.naming })
+	check(t, n.SetNames(map[Key]string{keyNamed(0): "film"}))
 }

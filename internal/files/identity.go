@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 
@@ -34,7 +35,7 @@ func ReadIdentity(path string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if runtime.GOOS != "windows" && info.Mode()&0o077 != 0 {
+	if info.Mode()&0o077 != 0 && keepsModes(filepath.Dir(path)) {
 		return Identity{}, &Error{Path: path, Err: fmt.Errorf("other users can get at this secret key; run: chmod 600 %s", path)}
 	}
 	text, err := readText(path)
@@ -50,6 +51,21 @@ func ReadIdentity(path string) (Identity, error) {
 		return Identity{}, &Error{Path: path, Err: errors.New("it is damaged; restore it from a backup, or remove it to become a new peer")}
 	}
 	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position), f.Stamp}, nil
+}
+
+// keepsModes reports whether a file in dir can be made private. On FAT, and on some shares, all files have one mode.
+func keepsModes(dir string) bool {
+	if runtime.GOOS == "windows" {
+		return false
+	}
+	private, err := os.CreateTemp(dir, ".mode")
+	if err != nil {
+		return true
+	}
+	defer os.Remove(private.Name())
+	defer private.Close()
+	info, err := private.Stat()
+	return err != nil || info.Mode()&0o077 == 0
 }
 
 // Write replaces the file at path with i, for only its user to read.
