@@ -32,6 +32,7 @@ type guidance struct {
 // A referral is the reply of a peer that began a path. untried are the listers in it, until all have been asked.
 type referral struct {
 	from    *Peer
+	late    bool
 	untried []wire.Contact
 }
 
@@ -43,11 +44,11 @@ func (l *Lookup) needsGuidance(doubt membership.Doubt) bool {
 }
 
 // noteReferral takes any reply about the home. A whole list needs no following up, since an honest one is enough.
-func (l *Lookup) noteReferral(p *Peer, find *wire.Find, found *wire.Found) {
+func (l *Lookup) noteReferral(p *Peer, find *wire.Find, found *wire.Found, timely bool) {
 	if !l.guidance.needed || p.By >= 0 || find.Ring > 0 {
 		return
 	}
-	r := &referral{from: p}
+	r := &referral{from: p, late: !timely}
 	if !found.Whole {
 		r.untried = found.Contacts
 	}
@@ -62,7 +63,7 @@ func (l *Lookup) consultGuides() {
 	}
 	// An honest peer answers within ReplyWait, and a liar must not hold the lookup for any longer.
 	early := min(l.Env.Since(l.began), l.Env.Since(gs.awaited)) < rpc.ReplyWait
-	doubters := slices.DeleteFunc(l.Guides(), l.bearsOut)
+	doubters := slices.DeleteFunc(l.Guides(), l.doesWithout)
 	gs.pending = l.Link.Doubt().Unproven
 	var unheard []membership.Guide
 	for _, g := range doubters {
@@ -98,22 +99,38 @@ func (l *Lookup) repeatTo(guides []membership.Guide) {
 	}
 }
 
-// bearsOut reports whether the home has as many members as a guide could show.
-func (l *Lookup) bearsOut(g membership.Guide) bool {
-	return g.Size > 0 && l.denseFor(g.Size, guidedShare, answeredShare)
+// doesWithout reports whether the home has as many members as a guide could show, and that is reason enough. Sybils
+// alone are that dense at a few keys. So no reply is ignored for being late, and a peer that has no count to hold
+// its lists against waits for the silent.
+func (l *Lookup) doesWithout(g membership.Guide) bool {
+	if g.Size == 0 || !l.denseFor(g.Size, guidedShare, answeredShare) {
+		return false
+	}
+	if r := l.referralOf(g); r != nil {
+		return !r.late
+	}
+	return g.Awaited || l.expected > 0
+}
+
+func (l *Lookup) referralOf(g membership.Guide) *referral {
+	for _, r := range l.guidance.referrals {
+		if r.from.Contact.Key == g.Key {
+			return r
+		}
+	}
+	return nil
 }
 
 // exhaustPath asks all the listers whom a guide has first named, and reports whether it has replied.
 func (l *Lookup) exhaustPath(g membership.Guide) (heard bool) {
-	gs := &l.guidance
-	i := slices.IndexFunc(gs.referrals, func(r *referral) bool { return r.from.Contact.Key == g.Key })
-	if i < 0 {
+	r := l.referralOf(g)
+	if r == nil {
 		return false
 	}
-	if r := gs.referrals[i]; len(r.untried) > 0 || r.from.late {
+	if len(r.untried) > 0 || r.from.late {
 		l.refer(r.from, r.untried, routing.Paths)
 		l.admitLateLists()
-		r.untried, gs.pending = nil, true
+		r.untried, l.guidance.pending = nil, true
 	}
 	return true
 }

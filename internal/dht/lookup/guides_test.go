@@ -58,11 +58,23 @@ func TestAGuideWhoBoastsAndFallsSilentCostsALookupThreeSeconds(t *testing.T) {
 
 func TestASilentGuideIsNotWaitedForWhereTheHomeIsAsDenseAsItSaid(t *testing.T) {
 	s := newScene()
-	s.link = &newcomer{}
+	s.link = &newcomer{membership.Doubt{Size: size}}
 	gone, _ := s.addGuide(size)
 	gone.Serve = rpctest.Silent
 	if r := s.look(); !r.settled || r.took > patience {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
+	}
+}
+
+// Where Sybils are half of the members, they alone make one home in fifty as dense as the guide says.
+func TestWithoutACountADenseHomeDoesNotStandInForASlowGuide(t *testing.T) {
+	s := newScene()
+	s.link = &newcomer{}
+	s.amongSybils()
+	guide, _ := s.addGuide(size / 2)
+	guide.Lag = 2 * time.Second
+	if r := s.look(); !r.settled || r.heard(s.members) == 0 {
+		t.Errorf("settled is %t and %d honest members were heard", r.settled, r.heard(s.members))
 	}
 }
 
