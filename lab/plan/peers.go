@@ -143,14 +143,14 @@ func (w *writer) link(dice *rand.Rand, peer PeerID) []PeerID {
 		return w.contacts(dice, peer, w.up.members, w.sybils)
 	}
 	contacts := sample(dice, w.sybils, min(w.Scenario.Link.Sybils, BootstrapContacts))
-	reachable := func(c PeerID) bool {
+	suits := func(c PeerID) bool {
 		serves := w.Peers[c].First && !w.Peers[c].NAT
 		blocked := w.Links.Blocked(peer, c) || w.Links.Blocked(c, peer)
 		taken := c == peer || slices.Contains(contacts, c)
-		return serves && !blocked && !taken
+		return serves && blocked == w.Scenario.Link.Blocked && !taken
 	}
 	for range BootstrapContacts - len(contacts) {
-		if c, ok := w.up.draw(dice.IntN, reachable); ok {
+		if c, ok := w.up.draw(dice.IntN, suits); ok {
 			contacts = append(contacts, c)
 		}
 	}

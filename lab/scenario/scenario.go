@@ -97,6 +97,8 @@ type Link struct {
 	// Sybils, if set, is how many of its bootstrap peers are Sybils, if it starts after the setup.
 	// The others are then first peers that it can reach.
 	Sybils int `key:"sybils"`
+	// Blocked has the others be peers that the newcomer cannot reach.
+	Blocked bool `key:"blocked"`
 }
 
 // Records describes what is saved before the warm-up.
