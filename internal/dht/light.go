@@ -21,6 +21,9 @@ var ErrNotLight = errors.New("the folder is a node's, and a light client needs o
 var errFewerThanLinked = errors.New("too few members answer for a network of the link's size, so they may all be fake; " +
 	"if this goes on, get a new link")
 
+var errGivenSilent = errors.New("a bootstrap peer has never answered, so the others may all be fake; " +
+	"use a link, or leave that peer out")
+
 // newLight is New for a light client. Its parts are those of any peer, but it gives
 // them nobody to join through and never tells them of a reply, so all but the reader stay idle.
 func newLight(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
@@ -32,7 +35,7 @@ func newLight(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 
 	finder := &p.reader.Finder
 	finder.Directory, finder.Link, finder.Bootstrap = p.guide, p.guide, cfg.bootstrapKeys()
-	finder.Doubting = p.guide.TakeCensus
+	finder.Doubting, finder.Vouchers = p.guide.TakeCensus, link.Vouchers
 	p.ep.Serve, p.ep.Sent = func(*rpc.Inquiry) {}, p.guide.Sent
 	p.ep.Replied = func(from wire.Contact, reply *wire.Packet) {
 		if _, refused := reply.Body.(*wire.Refusal); !refused {
@@ -98,6 +101,8 @@ func (p *Peer) whyLightTimedOut() error {
 		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrClock)
 	case p.guide.Unheard() > LookupTime:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
+	case p.guide.MissesGiven():
+		return fmt.Errorf("%w: %w", ErrTimedOut, errGivenSilent)
 	case p.guide.Unvouched():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errFewerThanLinked)
 	}

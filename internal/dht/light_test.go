@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -204,6 +203,30 @@ func TestALightClientFindsARecordWhileHalfOfASmallCommunityIsOff(t *testing.T) {
 	kill(w.nodes[6:])
 	w.run(2 * time.Minute)
 	w.nodes[1].expect(content(0), saved)
-	r := w.lightClient(12, w.nodes[:6], w.nodes[1])().find(content(0))
-	knownbug.Shows(t, "light-half-off", errors.Is(r.Err, ErrTimedOut), "it timed out on a record that a node finds")
+	w.lightClient(12, w.nodes[:6], w.nodes[1])().expect(content(0), saved)
+}
+
+func TestALightClientWithALinkToADozenMembersDoesNotTakeTwoForAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10)
+	w.nodes[0].save(renewed(0))
+	kill(w.nodes[1:3])
+	first := w.add().startWith()
+	given := []*node{w.nodes[1], w.nodes[2], first, w.add().startWith(first.contact)}
+	w.run(2 * time.Minute)
+	if r := w.lightClient(12, given, w.nodes[1])().find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+}
+
+func TestALightClientWithoutACountWaitsForEachPeerThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, true)
+	n := w.lightClient(0, slices.Concat(mainland[2:3], w.nodes[len(mainland):][:3]), nil)()
+	if r := n.find(content(0)); !errors.Is(r.Err, errGivenSilent) {
+		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+	mainland[2].startWith(mainland[9].contact)
+	w.run(time.Minute)
+	n.expect(content(0), mainland[9].publisher.Latest(content(0)))
 }

@@ -149,6 +149,10 @@ func (w *writer) link(dice *rand.Rand, peer PeerID) []PeerID {
 		taken := c == peer || slices.Contains(contacts, c)
 		return serves && blocked == w.Scenario.Link.Blocked && !taken
 	}
+	if w.Scenario.Link.Blocked { // So few are that a draw would often find none.
+		blocked := slices.DeleteFunc(slices.Clone(w.up.members), func(c PeerID) bool { return !suits(c) })
+		return append(contacts, sample(dice, blocked, BootstrapContacts-len(contacts))...)
+	}
 	for range BootstrapContacts - len(contacts) {
 		if c, ok := w.up.draw(dice.IntN, suits); ok {
 			contacts = append(contacts, c)

@@ -7,6 +7,7 @@
 package light
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type Guide struct {
 	link Link
 
 	entrances []*entrance
+	// answered are the given ones that ever have.
+	answered []identity.Key
 	// met are the replicas that have answered since a lookup last ended.
 	met []wire.Contact
 	// turnedOver is when a remembered entrance last lost its place by lot.
@@ -148,11 +151,26 @@ func (g *Guide) shuffled() []*entrance {
 // Doubt returns the size of network that every lookup must see signs of. A newcomer's doubt ends once it has lists, and
 // a light client's never does. Only a voucher or a census can tell it that the size in its link is out of date.
 func (g *Guide) Doubt() membership.Doubt {
-	size := float64(g.link.Members)
-	if !g.Unvouched() {
-		size = g.vouchedSize * vouchedShare
+	if g.MissesGiven() {
+		return membership.Doubt{Least: math.MaxInt}
 	}
-	return membership.DoubtWithoutLists(size)
+	if g.Unvouched() {
+		return membership.DoubtWithoutLists(float64(g.link.Members))
+	}
+	doubt := membership.DoubtWithoutLists(g.vouchedSize * vouchedShare)
+	doubt.Least = 0
+	return doubt
+}
+
+// MissesGiven reports whether a client without a count has yet to hear a peer that it was given, who may be the only
+// honest one. One that remembers others from a settled lookup has been in the network.
+func (g *Guide) MissesGiven() bool {
+	if g.link.Members > 0 || !g.Unvouched() || slices.ContainsFunc(g.entrances, func(e *entrance) bool { return !e.given }) {
+		return false
+	}
+	return slices.ContainsFunc(g.entrances, func(e *entrance) bool {
+		return !slices.Contains(g.answered, e.Key) && !slices.Contains(g.link.Vouchers, e.Key)
+	})
 }
 
 // Unvouched reports whether nothing has lately shown that some entrance is honest.
@@ -231,6 +249,8 @@ func (g *Guide) gauge(from wire.Contact) {
 		if e.tries == 1 { // Otherwise there is no telling which request it answers.
 			g.ep.Gauge.End(g.ep.Gauge.Begin(), g.env.Since(e.asked))
 		}
-		e.tries = 0
+		if e.tries = 0; e.given && !slices.Contains(g.answered, e.Key) {
+			g.answered = append(g.answered, e.Key)
+		}
 	}
 }

@@ -1,5 +1,7 @@
 package lookup
 
+import "slices"
+
 // A peer without a list draws its controls from those who have answered it before, so they cannot show that the silent
 // are only slow. Its lookups need a majority of the home. One that lacks it goes on with fair controls once the list
 // has come, which takes a second or two.
@@ -26,6 +28,13 @@ func (l *Lookup) lacksFairControls() bool {
 	}
 	noneDrawn := l.trail.unfair || len(l.trail.controls) == 0
 	return l.trail.listless && noneDrawn
+}
+
+// voucherHolds reports whether a member that is taken to be honest holds the key, and the rest have had their tries.
+// A majority would only have shown that some such member was heard.
+func (l *Lookup) voucherHolds() bool {
+	vouches := func(p *Peer) bool { return p.vouches() && slices.Contains(l.Vouchers, p.Contact.Key) }
+	return l.last.round >= minRounds && !l.othersAnswerLate() && l.countNear(vouches) > 0
 }
 
 // justListed reports whether the list has come during the lookup, a moment ago. The silent have had their time by then.

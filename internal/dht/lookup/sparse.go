@@ -22,7 +22,7 @@ func (l *Lookup) sparse() bool {
 	doubt := l.Link.Doubt()
 	switch l.expected, l.stuck = max(l.expected, doubt.Size), l.stuck || doubt.Stuck; {
 	case l.expected == 0:
-		return false
+		return l.members.answered() < doubt.Least
 	case l.stuck:
 		return true // Its whole list is too short, so a part that is dense enough is chance, or a few honest names among the Sybils'.
 	case !l.dense:

@@ -42,8 +42,11 @@ func (l *Lookup) heardOut() bool {
 	if l.plan.Question == nil {
 		return true
 	}
-	if l.quorumIsBusy() || (l.lacksFairControls() && l.countNear(isReplica) < l.majority()) {
+	if l.quorumIsBusy() {
 		return false
+	}
+	if l.lacksFairControls() && l.countNear(isReplica) < l.majority() {
+		return l.voucherHolds()
 	}
 	most := l.countNear((*Peer).gaveAnswer) >= l.majority() && l.mostAnswered()
 	return (most && l.othersAnswer()) || l.controlsAnswer() || l.newPollsAnswer()

@@ -90,12 +90,14 @@ type Doubt struct {
 	Short, Stuck bool
 	// Unproven says that no lookup may settle until gossip has shown more members. One home is too small a sample.
 	Unproven bool
+	// Least is how many members must answer, where the link speaks of too few to judge by density.
+	Least int
 }
 
 // DoubtWithoutLists returns the Doubt of a peer that lists nobody, and has been told of so many members.
 func DoubtWithoutLists(size float64) Doubt {
 	if size < leastExpected {
-		return Doubt{}
+		return Doubt{Least: int(math.Ceil(smallIslandShare * size))}
 	}
 	return Doubt{Size: size, Short: true}
 }
