@@ -34,6 +34,7 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	switch {
 	case status.Introduction.Blind:
 	case status.Role == Joining:
+		network.Peers = n.withRemembered(network.Peers)
 		// Without a count, a newcomer would take this node and itself for the whole network.
 		if size > 0 && size != network.Members {
 			network.Members, network.Counted, network.Inviter = size, time.Time{}, PeerKey{}
@@ -72,9 +73,23 @@ func (n *Node) answering(ctx context.Context) []Contact {
 	})
 	mathrand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	if len(members) == 0 {
-		return slices.DeleteFunc(slices.Clone(n.network.Peers), func(c Contact) bool { return c.Key == n.key })
+		given := slices.DeleteFunc(slices.Clone(n.network.Peers), func(c Contact) bool { return c.Key == n.key })
+		return n.withRemembered(given)
 	}
 	return withNames(choosePeers(members), n.network.Peers)
+}
+
+// withRemembered adds some members that n has known to the peers that it was given, who may have left long ago. A
+// founder was given none, and names itself.
+func (n *Node) withRemembered(peers []Contact) []Contact {
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) {
+		for _, c := range p.Remembered(invitedPeers) {
+			if len(peers) > 0 && !slices.ContainsFunc(peers, func(had Contact) bool { return had.Key == c.Key }) {
+				peers = append(peers, contactAt(c.Key, c.Addr))
+			}
+		}
+	})
+	return peers
 }
 
 // withNames adds the names by which an earlier link gave any of the peers. A home's address changes, and its name follows.

@@ -24,6 +24,9 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 	last, err := LoadNetwork(path)
 	switch {
 	case network != nil:
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			cfg.Logger.Warn("the last network file cannot be read, so any raise that this link lacks is lost", "error", err)
+		}
 		err = invalid(network.file().Check())
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%w: %s has joined none yet; give it a community's link or network file, or found a new network", ErrNoNetwork, cfg.Dir)

@@ -200,6 +200,23 @@ func TestALinkThatIsMadeWhileNobodyAnswersHasThePeersThatItsMakerWasGiven(t *tes
 	}
 }
 
+func TestALinkThatIsMadeWhileAllAreOffNamesTheMembersThatItsMakerRemembers(t *testing.T) {
+	t.Parallel()
+	founder := start(t, Config{Network: NewDevnet()})
+	first, err := founder.Invite(t.Context(), "")
+	check(t, err)
+	cfg := Config{Dir: t.TempDir(), Network: first}
+	maker, other := start(t, cfg), start(t, Config{Network: first})
+	eventually(t, "it lists both", func() bool { return maker.Status().Contacts == 2 })
+	for _, n := range []*Node{maker, other, founder} {
+		check(t, n.Close())
+	}
+	second, err := start(t, cfg).Invite(t.Context(), "")
+	if check(t, err); !slices.ContainsFunc(second.Peers, func(c Contact) bool { return c.Key == other.key }) {
+		t.Errorf("the link has only %v, who may have left for good", second.Peers)
+	}
+}
+
 func TestAContactNamesAnAddressThatStrangersReach(t *testing.T) {
 	at := netip.MustParseAddrPort
 	v4, v6, lan, every := at("192.0.2.7:7500"), at("[2001:db8::7]:7500"), at("192.168.1.5:7500"), at("[::]:7500")

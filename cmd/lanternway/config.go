@@ -91,9 +91,15 @@ func resolve(path, folder string) string {
 	return filepath.Join(folder, path)
 }
 
+// exists reports whether there may be a file at path, even one that cannot be read just now. There is none in a
+// home that is closed to this user, as root's is under sudo.
 func exists(path string) bool {
-	_, err := os.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+	absent := func(_ fs.FileInfo, err error) bool {
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
+	}
+	folder := filepath.Dir(path)
+	brokenLink := absent(os.Stat(folder)) && !absent(os.Lstat(folder))
+	return brokenLink || !absent(os.Lstat(path))
 }
 
 // defaultConfig returns where this system keeps a user's settings, or "" if it has no such place.

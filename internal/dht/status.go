@@ -170,6 +170,13 @@ func (p *Peer) Invitees(steps []lookup.Step) (members []wire.Contact) {
 	return members
 }
 
+// Remembered draws up to n other peers that are or have been members.
+func (p *Peer) Remembered(n int) []wire.Contact {
+	return slices.DeleteFunc(p.roll.book.Remembered(n), func(c wire.Contact) bool {
+		return c.Key == p.env.Self.Key || !c.Addr.IsValid()
+	})
+}
+
 // AlsoAt returns the address that c has announced in its other IP version, if the peer lists one.
 func (p *Peer) AlsoAt(c wire.Contact) (addr netip.AddrPort) {
 	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID {

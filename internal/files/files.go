@@ -103,6 +103,9 @@ func SyncFolder(dir string) error {
 
 func writeText(path string, perm os.FileMode, heading string, text []byte) error {
 	return Replace(path, perm, func(f *os.File) error {
+		if old, err := os.Stat(path); err == nil {
+			_ = f.Chmod(old.Mode() & perm) // The umask must not lock its readers out. Some file systems have no modes.
+		}
 		_, err := fmt.Fprintf(f, "%s\n\n%s", heading, text)
 		return err
 	})

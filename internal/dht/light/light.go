@@ -165,7 +165,8 @@ func (g *Guide) Doubt() membership.Doubt {
 // MissesGiven reports whether a client without a count has yet to hear a peer that it was given, who may be the only
 // honest one. One that remembers others from a settled lookup has been in the network.
 func (g *Guide) MissesGiven() bool {
-	if g.link.Members > 0 || !g.Unvouched() || slices.ContainsFunc(g.entrances, func(e *entrance) bool { return !e.given }) {
+	remembers := slices.ContainsFunc(g.entrances, func(e *entrance) bool { return !e.given })
+	if g.link.Members > 0 || !g.Unvouched() || remembers {
 		return false
 	}
 	return slices.ContainsFunc(g.entrances, func(e *entrance) bool {
@@ -249,7 +250,8 @@ func (g *Guide) gauge(from wire.Contact) {
 		if e.tries == 1 { // Otherwise there is no telling which request it answers.
 			g.ep.Gauge.End(g.ep.Gauge.Begin(), g.env.Since(e.asked))
 		}
-		if e.tries = 0; e.given && !slices.Contains(g.answered, e.Key) {
+		e.tries = 0
+		if e.given && !slices.Contains(g.answered, e.Key) {
 			g.answered = append(g.answered, e.Key)
 		}
 	}

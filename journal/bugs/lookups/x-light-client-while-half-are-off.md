@@ -1,13 +1,13 @@
 # X: a light client finds nothing while half of a small community is off
 
-This bug is open.
-
 **Found by** a model that tested readers, on real processes. It needs no liar.
 
-**How it shows.** With 6 of 12 members stopped, a node finds a record and a light client times out, until the silent have lapsed.
+**How it showed.** With 6 of 12 members stopped, a node found a record and a light client timed out, until the silent had lapsed.
 
-**Cause.** A light client has no list and makes no polls, so it cannot tell that the silent have been gone for long. It therefore needs a majority of the home.
+**Cause.** A light client has no list and makes no polls, so it cannot tell that the silent have been gone for long. It therefore needed a majority of the home.
 
-**What might cure it.** No cure has been tried. The link's maker could say how many members answer it, which would change the protocol. To settle for fewer without that would give the liars' answer whenever honest members are late.
+**Fix.** The majority is there to show that an honest holder was heard. A founder or the link's maker who answers as a holder shows that too, so the lookup then settles once the silent have had their tries. Without either, the client still cannot tell the dead from the slow, and times out.
 
-**Test.** `TestALightClientFindsARecordWhileHalfOfASmallCommunityIsOff` in `internal/dht` is expected to fail.
+**Cost.** None was measured.
+
+**Tests.** `TestALightClientFindsARecordWhileHalfOfASmallCommunityIsOff`, and the script `light-client-fails-in-small-community`.
