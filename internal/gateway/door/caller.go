@@ -32,8 +32,8 @@ type Socket struct {
 	// Device is the index of the interface that it is bound to, or 0.
 	Device int
 	UDP    bool
-
-	inode uint32
+	// Inode tells it from any other that has its address later.
+	Inode uint32
 }
 
 // CallerOf returns who has made r.

@@ -69,7 +69,7 @@ func socketBetween(from, to netip.AddrPort) *Socket {
 	// A socket that is bound to an interface is found only under that one's index.
 	for _, index := range []func() int{func() int { return 0 }, func() int { return interfaceOf(from.Addr()) }} {
 		binary.NativeEndian.PutUint32(request[44:], uint32(index()))
-		if found, _ := diagnose(request, 0); len(found) == 1 && found[0].At == from && found[0].inode != 0 {
+		if found, _ := diagnose(request, 0); len(found) == 1 && found[0].At == from && found[0].Inode != 0 {
 			return &found[0]
 		}
 	}
@@ -121,7 +121,7 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []Socket, err 
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
 			sockets = append(sockets, Socket{
 				At: at, Device: int(binary.NativeEndian.Uint32(b[40:])), UDP: request[1] == unix.IPPROTO_UDP,
-				User: binary.NativeEndian.Uint32(b[64:]), inode: binary.NativeEndian.Uint32(b[68:]),
+				User: binary.NativeEndian.Uint32(b[64:]), Inode: binary.NativeEndian.Uint32(b[68:]),
 			})
 		}
 	}
@@ -159,7 +159,7 @@ func ownersOf(s Socket) []string {
 	owners.Lock()
 	defer owners.Unlock()
 	// A daemon may have handed it on since.
-	if folders, asked := owners.of[s.inode]; asked && (len(folders) == 0 || s.isIn(folders[0])) {
+	if folders, asked := owners.of[s.Inode]; asked && (len(folders) == 0 || s.isIn(folders[0])) {
 		return folders
 	}
 	if owners.of == nil || len(owners.of) >= maxOwners {
@@ -168,7 +168,7 @@ func ownersOf(s Socket) []string {
 	before := shortages.Load()
 	folders := s.search()
 	if shortages.Load() == before {
-		owners.of[s.inode] = folders
+		owners.of[s.Inode] = folders
 	}
 	return folders
 }
@@ -192,13 +192,13 @@ var descriptors = struct {
 }{of: recent.New[uint32, string](maxOwners)}
 
 func (s Socket) isIn(folder string) bool {
-	want := fmt.Sprintf("socket:[%d]", s.inode)
+	want := fmt.Sprintf("socket:[%d]", s.Inode)
 	isAt := func(descriptor string) bool {
 		link, _ := os.Readlink(filepath.Join(folder, descriptor))
 		return link == want
 	}
 	descriptors.Lock()
-	last, known := descriptors.of.Get(s.inode)
+	last, known := descriptors.of.Get(s.Inode)
 	descriptors.Unlock()
 	if known && isAt(last) {
 		return true
@@ -208,7 +208,7 @@ func (s Socket) isIn(folder string) bool {
 	if at >= 0 {
 		descriptors.Lock()
 		defer descriptors.Unlock()
-		descriptors.of.Put(s.inode, entries[at].Name())
+		descriptors.of.Put(s.Inode, entries[at].Name())
 	}
 	return at >= 0
 }

@@ -21,7 +21,11 @@ const Any = "any"
 type confirmation struct {
 	Program string `json:"program"`
 	Peer    string `json:"peer,omitempty"`
-	Doubt   doubt  `json:"doubt"`
+	// Port is set where the name is not enough to know the program by. Beside has the ports of the namesakes that
+	// were running in a VPN when the user spoke, and so were not meant.
+	Port   uint16   `json:"port,omitempty"`
+	Beside []uint16 `json:"beside,omitempty"`
+	Doubt  doubt    `json:"doubt"`
 	// Prefixes has IPv6 addresses by their /64, since a machine changes the rest by itself.
 	Prefixes []netip.Prefix `json:"prefixes"`
 }
@@ -31,7 +35,7 @@ func (c confirmation) isFor(s source) bool {
 	if s.Peer != "" {
 		return c.Peer == s.Peer
 	}
-	return c.Program == s.Program
+	return c.Program == s.Program && (c.Port == 0 || c.Port == s.Port)
 }
 
 // A Program is one that has leases, and what becomes of them.
@@ -62,10 +66,10 @@ func (r *Rule) Programs() []Program {
 			continue
 		}
 		v := r.verdicts[id]
-		p := Program{Name: s.Program, Standing: v.standing, Confirmed: v.isOnUsersWord()}
+		p := Program{Name: r.state.nameOf(s), Standing: v.standing, Confirmed: v.isOnUsersWord()}
 		if v.standing == Withheld {
-			p.Code, p.Reason = string(v.open[0].Kind), v.reason(s.Program, r.footing).Error()
-			p.Fix = advice(s.Program, r.footing)
+			p.Code, p.Reason = string(v.open[0].Kind), v.reason(p.Name, r.footing).Error()
+			p.Fix = advice(p.Name, r.footing)
 		}
 		keys[p] += count
 	}
@@ -121,7 +125,11 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.review()
-	program, err := r.resolve(name)
+	known := map[string]bool{}
+	for _, s := range r.state.Sources {
+		known[r.state.nameOf(s)] = true
+	}
+	program, err := resolve(name, known)
 	if err != nil {
 		return err
 	}
@@ -134,10 +142,13 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 			r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
 				return c.isFor(s) && c.Peer == s.Peer && c.Doubt == d
 			})
-			r.state.Confirmations = append(r.state.Confirmations, confirmation{program, s.Peer, d, prefixes})
+			c := confirmation{Program: s.Program, Peer: s.Peer, Beside: r.portsHidingBeside(s), Doubt: d, Prefixes: prefixes}
+			if len(c.Beside) > 0 || d.Kind == elsewhere || d.Kind == relayed {
+				c.Port = s.Port
+			}
+			r.state.Confirmations = append(r.state.Confirmations, c)
 		}
 	}
-	r.state.noteLeavers(program, r.evidence, r.system())
 	r.file.save(r.state)
 	r.review()
 	return nil
@@ -148,7 +159,7 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 func (r *Rule) sourcesMeantBy(program string) []string {
 	var all, outside []string
 	for id, s := range r.state.Sources {
-		if s.Program != program {
+		if r.state.nameOf(s) != program {
 			continue
 		}
 		all = append(all, id)
@@ -162,10 +173,18 @@ func (r *Rule) sourcesMeantBy(program string) []string {
 	return all
 }
 
-// Revoke takes back all that the user has confirmed for a program.
+// Revoke takes back all that the user has confirmed for the programs of a name.
 func (r *Rule) Revoke(ctx context.Context, name string) error {
 	r.mu.Lock()
-	program, err := r.resolve(name)
+	known := map[string]bool{}
+	for _, s := range r.state.Sources {
+		known[s.Program] = true
+	}
+	for _, c := range r.state.Confirmations {
+		known[c.Program] = true
+	}
+	name, _, _ = strings.Cut(name, "/")
+	program, err := resolve(name, known)
 	if err == nil {
 		r.state.revoke(program)
 		r.file.save(r.state)
@@ -195,20 +214,18 @@ func (s *state) revoke(program string) {
 	}
 }
 
-// resolve returns the program that has a name, which may lack its @ ending if no other begins the same.
-func (r *Rule) resolve(name string) (string, error) {
+// resolve returns one of the known names, which may lack its ending if no other begins the same.
+func resolve(name string, known map[string]bool) (string, error) {
 	name = strings.ToLower(name)
-	known := map[string]bool{}
-	for _, s := range r.state.Sources {
-		known[s.Program] = true
+	for program := range known {
+		rest, begins := strings.CutPrefix(strings.ToLower(program), name)
+		if begins && rest == "" {
+			return program, nil
+		}
+		if !begins || (rest[0] != '@' && rest[0] != '/') {
+			delete(known, program)
+		}
 	}
-	for _, c := range r.state.Confirmations {
-		known[c.Program] = true
-	}
-	if known[name] {
-		return name, nil
-	}
-	maps.DeleteFunc(known, func(program string, _ bool) bool { return !strings.HasPrefix(program, name+"@") })
 	switch matches := slices.Sorted(maps.Keys(known)); len(matches) {
 	case 0:
 		return "", invalid(`no program named %.80q has asked to be published; "lanternway confirm" lists them`, name)
@@ -247,9 +264,7 @@ func parsePrefixes(addresses []string) (prefixes []netip.Prefix, err error) {
 		if err != nil {
 			return nil, invalid("%.80q is not an IP address", text)
 		}
-		ip = ip.Unmap()
-		prefix, _ := ip.Prefix(min(ip.BitLen(), 64)) // The length fits.
-		prefixes = append(prefixes, prefix)
+		prefixes = append(prefixes, prefixOf(ip.Unmap()))
 	}
 	return prefixes, nil
 }

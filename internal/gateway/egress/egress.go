@@ -137,7 +137,11 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 	isKuboHere := call.isIPFS() && call.Listens && call.Caller.Socket != nil
 	isOpaque := isKuboHere && !slices.ContainsFunc(sockets, call.names) && sys.isOpaque(call)
 	if call.Name != "" && call.Peer == "" {
-		call = r.identified(call, sockets, isOpaque)
+		var isTraced bool
+		call, isTraced = r.identified(call, sockets, isOpaque)
+		if !isTraced {
+			sockets = nil
+		}
 	}
 	all := sys.links()
 	if isOpaque {
@@ -157,37 +161,52 @@ func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
 func (r *Rule) admit(call Call, s source, sockets []socket) (string, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	id := s.id()
-	if _, known := r.state.Sources[id]; !known {
-		if len(r.state.Sources) >= maxSources {
-			return "", errTooMany
+	for id := r.state.idFor(s); ; id += "+" {
+		if err := r.enter(id, s, call); err != nil {
+			return "", err
 		}
-		r.state.Sources[id] = s
-		if _, hasEarlier := r.state.Sources[lease.EarlierSource]; hasEarlier && !call.isIPFS() {
-			for _, c := range r.state.coversOf(lease.EarlierSource) {
-				r.state.sight(sighting{Program: s.Program, Cover: c}) // Those leases may have been this program's.
+		provides := s.Peer != "" && !call.Reads && call.Name == ""
+		if provides && r.state.noteLast(s.Peer, id, lastCallOf(call, sockets)) {
+			r.file.save(r.state)
+		}
+		r.admitted[id] = time.Now()
+		r.review()
+		v := r.verdicts[id]
+		if v.onlyByName && len(r.state.Pasts[id].At) > 0 {
+			continue // That source keeps the leases that it has, and takes no more.
+		}
+		if !call.Reads && v.standing == Withheld {
+			r.refusals++
+		}
+		return id, v.explain(r.state.nameOf(s), r.footing)
+	}
+}
+
+// enter notes a call's source, if that or its run is new.
+func (r *Rule) enter(id string, s source, call Call) error {
+	had, known := r.state.Sources[id]
+	if known && had.Run == s.Run {
+		return nil
+	}
+	if !known && len(r.state.Sources) >= maxSources {
+		return errTooMany
+	}
+	r.state.Sources[id] = s
+	r.state.change(id, func(p *past) { p.Cover = "" }) // Each run under a cover is a new stay there.
+	if earlier, hasEarlier := r.state.Sources[lease.EarlierSource]; hasEarlier && !call.isIPFS() {
+		for _, seen := range r.state.Sightings {
+			if seen.isOf(earlier) {
+				seen.Program, seen.Peer = s.Program, "" // Those leases may have been this program's.
+				r.state.sight(seen)
 			}
 		}
-		r.state.Pasts[id] = past{Plain: r.state.isApart(s, r.system())}
-		r.file.save(r.state)
-		select {
-		case r.wake <- struct{}{}:
-		default:
-		}
 	}
-	if r.state.Pasts[id].Left {
-		r.state.change(id, func(p *past) { p.Left, p.Cover = false, "" })
+	r.file.save(r.state)
+	select {
+	case r.wake <- struct{}{}:
+	default:
 	}
-	provides := s.Peer != "" && !call.Reads && call.Name == ""
-	if provides && r.state.noteLast(s.Peer, id, lastCallOf(call, sockets)) {
-		r.file.save(r.state)
-	}
-	r.admitted[id] = time.Now()
-	r.review()
-	if !call.Reads && r.verdicts[id].standing == Withheld {
-		r.refusals++
-	}
-	return id, r.verdicts[id].explain(s.Program, r.footing)
+	return nil
 }
 
 // LeadsOut reports whether any of ips is on an interface by which the node goes out.
@@ -201,11 +220,14 @@ func (r *Rule) LeadsOut(ips []netip.Addr) bool {
 // IsInVPN reports whether the node may be going out by one, or is likely to again.
 func (r *Rule) IsInVPN() bool {
 	r.mu.Lock()
-	isExpected := r.device != "" || slices.ContainsFunc(r.state.Sightings, func(seen sighting) bool { return seen.Shared })
+	isExpected := r.device != "" || slices.ContainsFunc(r.state.Sightings, func(seen sighting) bool {
+		isLeft := func(c confirmation) bool { return c.Program == seen.Program && c.Doubt == doubt{Kind: leftVPN} }
+		return seen.Shared && !slices.ContainsFunc(r.state.Confirmations, isLeft)
+	})
 	r.mu.Unlock()
 	sys := r.system()
 	f := r.readFooting(sys)
-	return isExpected || slices.ContainsFunc(f.exits, f.goesByTunnel) || sys.failure() != nil
+	return isExpected || slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover != "" }) || sys.failure() != nil
 }
 
 // IsInVPN is [Rule.IsInVPN] for a node that has no Rule.
@@ -246,9 +268,9 @@ func (r *Rule) review() {
 		return
 	}
 	r.gather()
-	changed := false
+	changed := r.settlePlaces()
 	for id, e := range r.evidence {
-		changed = r.state.remember(id, e, r.footing, r.system()) || changed
+		changed = r.state.remember(id, e, r.footing) || changed
 	}
 	verdicts := map[string]verdict{}
 	for id, e := range r.evidence {
@@ -257,6 +279,7 @@ func (r *Rule) review() {
 	for id, v := range verdicts {
 		// An IPFS program repeats its files only once a day, so its last call speaks against its earlier ones too.
 		if last := verdicts[r.state.Latest[r.state.Sources[id].Peer]]; last.standing == Withheld && !v.hiding {
+			v.onlyByName = last.onlyByName && (v.onlyByName || v.standing != Withheld)
 			v.standing, v.open, v.hiding = Withheld, last.open, last.hiding
 		}
 		changed = r.apply(id, v) || changed
@@ -304,26 +327,40 @@ func (r *Rule) readFooting(sys system) footing {
 	return footingOf(sys, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
 }
 
-// apply tells the leases, and reports whether the source's past has changed.
-func (r *Rule) apply(id string, v verdict) bool {
-	// Only a program that waits for it is worth a recheck, which also hastens the move of a node that has lost its VPN.
-	if v.standing == Checking && r.rechecked.IsZero() {
+// recheck has the node ask its peers where it is seen, once for each footing.
+func (r *Rule) recheck() {
+	if r.rechecked.IsZero() {
 		r.node.RecheckAddresses()
 		r.rechecked = time.Now()
 	}
-	if v.standing == Checking && r.verdicts[id].standing == Withheld {
-		r.verdicts[id] = verdict{standing: Withheld, doubts: v.doubts, open: []doubt{{Kind: unchecked}}}
-		return false
-	}
-	r.verdicts[id] = v
+}
+
+// apply tells the leases, and reports whether the source's past has changed.
+func (r *Rule) apply(id string, v verdict) bool {
 	was, here := r.state.Pasts[id], r.footing.addresses()
 	isNew := func(ip netip.Addr) bool { return !slices.Contains(was.At, ip) }
 	p, hasStayed := was, len(was.At) > 0 && !slices.ContainsFunc(here, isNew)
+	// To renew a record where it is shows nothing new.
+	if v.onlyByName && len(was.At) > 0 && r.footing.isWithin(prefixesOf(was.At)) {
+		v.standing = Checking
+		if r.footing.isSure() {
+			v.standing = Published
+		}
+	}
+	// Only a program that waits for it is worth a recheck, which also hastens the move of a node that has lost its VPN.
+	if v.standing == Checking {
+		r.recheck()
+	}
+	if v.standing == Checking && r.verdicts[id].standing == Withheld {
+		v.standing, v.open = Withheld, []doubt{{Kind: unchecked}}
+		r.verdicts[id] = v
+		return false
+	}
+	r.verdicts[id] = v
 	switch {
 	case v.standing == Published:
 		r.leases.Permit(id, here)
-		r.state.noteHomes(r.footing)
-		p.Plain = p.Plain || len(r.state.coversOf(id)) == 0
+		p.Plain = p.Plain || !v.isSighted
 		if len(here) > 0 {
 			p.At = here
 		}

@@ -2,12 +2,15 @@ package egress
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
 // A footing is how the node reaches the internet at one moment.
@@ -16,6 +19,8 @@ type footing struct {
 	// exits has one for each IP version in which the node has a public address, or one for IPv4 while it has none.
 	exits []exit
 	rules
+	// receivers returns the sockets of all programs, which are read only if they are needed.
+	receivers func() []door.Socket
 }
 
 // An exit is one of the node's public addresses, and the way that leads there.
@@ -25,6 +30,9 @@ type exit struct {
 	route route
 	// link is the interface that has the public address, or else that of the route.
 	link string
+	// cover is what may lie between the machine and that address, and way tells the route's link from any later one.
+	cover cover
+	way   string
 	// own says that the machine has the address itself, and confirmed that peers have shown it since the last change.
 	own, confirmed bool
 }
@@ -38,7 +46,7 @@ func anywhere(like netip.Addr) netip.Addr {
 }
 
 func footingOf(sys system, listen netip.Addr, device string, public []lanternway.PublicAddress) footing {
-	f := footing{links: sys.links(), rules: sys.rules()}
+	f := footing{links: sys.links(), rules: sys.rules(), receivers: sync.OnceValue(sys.receivers)}
 	if len(public) == 0 {
 		public = []lanternway.PublicAddress{{}}
 	}
@@ -56,6 +64,10 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 		if listen.IsLoopback() {
 			e.route = route{} // Such a node is in a network on one machine, and never goes out.
 		}
+		e.cover, e.way = f.links.coverOf(e.link), fmt.Sprint(e.route, f.links.named(e.route.link).index)
+		if !e.isSure() {
+			e.cover = cmp.Or(f.links.coverOf(e.route.link), e.cover)
+		}
 		f.exits = append(f.exits, e)
 	}
 	return f
@@ -64,7 +76,7 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 // sameAs compares addresses and routes, whatever peers have confirmed.
 func (f footing) sameAs(other footing) bool {
 	return reflect.DeepEqual(f.rules, other.rules) && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
-		return a.public == b.public && a.route == b.route && a.link == b.link
+		return a.public == b.public && a.way == b.way && a.link == b.link && a.cover == b.cover
 	})
 }
 
@@ -90,14 +102,17 @@ func (f footing) addresses() (ips []netip.Addr) {
 	return ips
 }
 
-// goesByTunnel reports whether the node's public address in e's IP version is that of a tunnel's far end.
-func (f footing) goesByTunnel(e exit) bool {
-	return f.links.isTunnel(e.link) || (!e.isSure() && f.links.isTunnel(e.route.link))
-}
-
 // goesOutPlainly reports whether the node has a way out that is no tunnel.
 func (f footing) goesOutPlainly() bool {
-	return slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() && !f.goesByTunnel(e) })
+	return slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() && e.cover == "" })
+}
+
+// mayShowHome reports whether a source's records could have an address that the node's cover leaves out.
+func (f footing) mayShowHome(s source) bool {
+	carried := f.carried().link
+	isBeside := func(e exit) bool { return carried != "" && !e.isOffline() && e.link != carried }
+	isAnother := func(ip netip.Addr) bool { return !slices.Contains(f.addresses(), ip) }
+	return f.goesOutPlainly() || slices.ContainsFunc(f.exits, isBeside) || slices.ContainsFunc(s.Shows, isAnother)
 }
 
 // weigh returns every doubt that s's program leaves by each of the node's public addresses.
@@ -118,16 +133,17 @@ func (f footing) weigh(s source, sys system) (found evidence) {
 		}
 		found.doubts = withAll(found.doubts, doubts...)
 		switch {
-		case isBoundToVPN, has(doubts, routed) && !f.goesByTunnel(e):
+		case isBoundToVPN, has(doubts, routed) && e.cover != inVPN:
 			found.own = inVPN
-		case has(doubts, selective) && !f.goesByTunnel(e):
+		case has(doubts, selective) && e.cover != inVPN:
 			found.own = cmp.Or(found.own, amongMarks)
-		case found.shared != inVPN && !slices.ContainsFunc(doubts, doubt.isShown):
-			found.shared = cmp.Or(f.links.coverOf(e.link), found.shared)
+		}
+		if found.shared != inVPN && !slices.ContainsFunc(doubts, doubt.isShown) {
+			found.shared = cmp.Or(e.cover, found.shared)
 		}
 	}
-	if found.shared != "" && (f.goesOutPlainly() || s.ShowsMachine) {
-		found.doubts = append(found.doubts, doubt{Kind: halfCovered})
+	if found.shared != "" && f.mayShowHome(s) {
+		found.doubts = append(found.doubts, doubt{halfCovered, f.carried().link})
 	}
 	return found
 }
@@ -148,7 +164,7 @@ func (f footing) doubtsAt(e exit, s source, sys system, marksShow bool) (doubts 
 	if s.isBlind() {
 		return []doubt{{Kind: s.Unseen}}, false
 	}
-	if f.selective && !f.goesByTunnel(e) {
+	if f.selective && e.cover != inVPN {
 		doubts = []doubt{{Kind: selective}}
 	}
 	groups := slices.DeleteFunc(slices.Clone(s.Bound), func(g []binding) bool { return g[0].IP.Is6() != e.public.Is6() })
@@ -164,7 +180,7 @@ func (f footing) doubtsAt(e exit, s source, sys system, marksShow bool) (doubts 
 			continue
 		}
 		d := f.doubtOfGroup(e, group, s, sys)
-		if d.Kind == "" && f.goesByTunnel(e) && f.mayLeaveOut(e, s, sys, marksShow) {
+		if d.Kind == "" && e.cover != "" && f.mayLeaveOut(e, s, sys, marksShow) {
 			d = doubt{selective, e.link}
 		}
 		// A script that listens nowhere has no sockets that could fall back to the home's line.

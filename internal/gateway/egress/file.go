@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -35,8 +34,6 @@ type state struct {
 	Pasts         map[string]past `json:"pasts"`
 	Sightings     []sighting      `json:"sightings,omitempty"`
 	Confirmations []confirmation  `json:"confirmations,omitempty"`
-	// Homes are the last addresses at which programs were published outside any tunnel.
-	Homes []netip.Prefix `json:"homes,omitempty"`
 	// Hiding is only read. An earlier format had it in place of Sightings.
 	Hiding map[string]bool `json:"hiding,omitempty"`
 }
@@ -73,7 +70,8 @@ func (s *state) migrate() {
 	}
 	for _, c := range s.Confirmations {
 		if s.Hiding[c.Program] && c.Doubt.isAboutRoutes() {
-			s.Confirmations = append(s.Confirmations, confirmation{c.Program, "", doubt{Kind: leftVPN}, c.Prefixes})
+			c.Doubt = doubt{Kind: leftVPN}
+			s.Confirmations = append(s.Confirmations, c)
 		}
 	}
 	s.Pasts = map[string]past{}
@@ -87,7 +85,8 @@ func (s *state) migrate() {
 	for _, c := range s.Confirmations {
 		for _, source := range s.Sources {
 			if source.Program == c.Program && source.Peer != "" {
-				s.Confirmations = append(s.Confirmations, confirmation{c.Program, source.Peer, c.Doubt, c.Prefixes})
+				c.Peer = source.Peer
+				s.Confirmations = append(s.Confirmations, c)
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func TestAConfirmationDoesNotOutlastAReturnToTheSameVPN(t *testing.T) {
 			m.seenAt(home)
 			m.expect(open, at(home))
 			m.hold(m.callFrom(lo, "10.8.0.2"))
-			m.expect(open, want)
+			m.expect(m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000)), want)
 		})
 	}
 }
@@ -77,15 +77,5 @@ func TestAnUpgradeKeepsAnOpenKuboBesideOneInAVPN(t *testing.T) {
 		m.seenAt(home)
 		m.expect("a", at(home))
 		m.expect("b", suspended)
-	})
-}
-
-func TestTheHomesAddressIsRememberedInAVPN(t *testing.T) {
-	story(t, func(m *machine) {
-		m.hold(m.callFrom(lo, "0.0.0.0"))
-		m.goOut("tun0", exitIP)
-		if m.restart(); !m.WasHome(ip(home)) || m.WasHome(ip(exitIP)) {
-			m.t.Errorf("the home passes for one: %t, and the VPN's exit: %t", m.WasHome(ip(home)), m.WasHome(ip(exitIP)))
-		}
 	})
 }

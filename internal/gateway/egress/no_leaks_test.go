@@ -45,6 +45,7 @@ type machine struct {
 	isService bool
 	// running has the sockets of all programs.
 	running []door.Socket
+	inodes  uint32
 	// failing makes every reading fail.
 	failing   error
 	listening []socket
@@ -113,6 +114,13 @@ func (m *machine) links() (all links) {
 // sockets also has the caller go on listening, in place of whoever had its port.
 func (m *machine) sockets(Call) []socket {
 	m.locked(func() {
+		for i, s := range m.listening {
+			m.inodes++
+			m.listening[i].Inode = m.inodes
+			if at := slices.IndexFunc(m.running, func(l door.Socket) bool { return l.At == s.At }); at >= 0 {
+				m.listening[i].Inode = m.running[at].Inode
+			}
+		}
 		for _, s := range m.listening {
 			m.running = slices.DeleteFunc(m.running, func(l door.Socket) bool { return l.At.Port() == s.At.Port() })
 		}

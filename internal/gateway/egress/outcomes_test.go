@@ -171,10 +171,11 @@ func TestTheEarlierFileKeepsWhoHasHiddenAndWhatWasConfirmed(t *testing.T) {
 
 func TestAServiceTakesNoOtherProgramsSocketForKubos(t *testing.T) {
 	story(t, func(m *machine) {
+		earlier := m.hold(nameFrom(m.atPort(m.callFrom(lo, "0.0.0.0"), 4002)))
 		m.isService = true
 		hold := func(c Call, others string) string {
 			m.listening = append(m.listening, socket{door.Socket{At: netip.MustParseAddrPort(others), User: user}, true})
-			c.Listens = true
+			c.Listens, c.Earlier = true, earlier
 			return m.hold(c)
 		}
 		m.expect(hold(nameFrom(m.atPort(m.callFrom(lo, "0.0.0.0"), 4002)), "172.17.0.1:7000"), at(home))
@@ -187,7 +188,7 @@ func TestAServiceTakesNoOtherProgramsSocketForKubos(t *testing.T) {
 func TestRecordsWithAnAddressOfTheHomesDoNotFollowTheNodeIntoAVPN(t *testing.T) {
 	story(t, func(m *machine) {
 		call := fromKubo(m.callFrom(lo, "0.0.0.0"), "[2001:db8::2]:6881")
-		call.ShowsMachine = true
+		call.Shows = []netip.Addr{ip("2001:db8::2")}
 		id := m.hold(call)
 		m.expect(id, at(home))
 		m.goOut("tun0", exitIP)
@@ -200,7 +201,9 @@ func TestAConfirmationStaysWithItsKuboWhenContainersSwapAddresses(t *testing.T) 
 		confirmed, other := fromKubo(fromAContainer), fromKubo(fromAContainer)
 		earlier := m.hold(confirmed)
 		m.confirm("kubo", Any)
-		m.expect(m.hold(nameFrom(confirmed)), at(home))
+		own := nameFrom(confirmed)
+		own.Name = confirmed.Peer
+		m.expect(m.hold(own), at(home))
 		confirmed.Caller.From, other.Peer = ip("172.17.0.3"), "12D4"
 		m.expect(m.hold(other), suspended)
 		m.expect(m.hold(nameFrom(other)), suspended)
@@ -238,14 +241,19 @@ func TestAConfirmationOutlastsATrip(t *testing.T) {
 }
 
 func TestALinkThatComesLaterMakesNoLineAVPN(t *testing.T) {
-	var memory linkMemory
-	for _, gateways := range [][]int{nil, {1}} {
-		all := links{{index: 1, name: "wlan0"}, {index: 2, name: "ppp0"}}
-		all.markCarried(gateways)
-		if memory.apply(all); all.isTunnel("ppp0") {
-			t.Errorf("with gateways on %v, the line is a tunnel", gateways)
+	story(t, func(m *machine) {
+		m.locked(func() { m.gateways = nil })
+		m.addLink("ppp0", "10.7.0.2")
+		m.goOut("ppp0", home)
+		id := m.hold(m.callFrom(lo, "0.0.0.0"))
+		for _, gateways := range [][]int{{1}, nil} {
+			m.change(func() { m.gateways = gateways })
+			m.seenAt(home)
+			m.expect(id, at(home))
 		}
-	}
+		m.seenAt(elsewhereIP)
+		m.expect(id, at(elsewhereIP))
+	})
 }
 
 func TestAProgramHasGoneOnlyIfItsSocketsAreSeenToHave(t *testing.T) {

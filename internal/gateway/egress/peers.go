@@ -42,7 +42,10 @@ func lastCallOf(call Call, sockets []socket) lastCall {
 
 // identified returns a call for a name as that of the peer whose sockets its process has, if there is one. If it could
 // be several, it is the one whose ID the name is, or else one that is withheld.
-func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
+//
+// Sockets say nothing of a process that is elsewhere or that the node may not look into. A name that is new there is
+// not traced to any peer, and counts as one of its own.
+func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) (_ Call, isTraced bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	lacks := func(at netip.AddrPort) bool {
@@ -50,8 +53,16 @@ func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
 	}
 	showsNoSockets := isOpaque || call.Caller.Socket == nil
 	peers := slices.Sorted(maps.Keys(r.state.Peers))
-	if _, isKnown := r.state.Latest[call.Name]; isKnown && showsNoSockets {
-		call.Peer, peers = call.Name, []string{call.Name}
+	earlier := r.state.Sources[call.Earlier].Peer
+	for _, peer := range []string{earlier, call.Name} {
+		if _, isKnown := r.state.Latest[peer]; isKnown && showsNoSockets {
+			call.Peer, peers = peer, []string{peer}
+		}
+	}
+	isNew := call.Peer == "" && (earlier == call.Name || len(r.state.Pasts[call.Earlier].At) == 0)
+	if isNew && (isOpaque || !call.Caller.Here) {
+		call.Peer = call.Name
+		return call, false
 	}
 	for _, peer := range peers {
 		last, id := r.state.Peers[peer], r.state.Latest[peer]
@@ -63,19 +74,14 @@ func (r *Rule) identified(call Call, sockets []socket, isOpaque bool) Call {
 			call.Peer, call.Named = peer, last.Named
 		}
 	}
-	return call
+	return call, true
 }
 
 // believable returns those of a user's sockets that may be taken for a Kubo's, where the node cannot look into its
 // process. Beyond those at ports that it has named, they are the unbound ones, unless there is a sign that it hides.
 func (r *Rule) believable(call Call, sockets []socket, all links) []socket {
-	var unnamed []door.Socket
-	for _, s := range sockets {
-		if !call.names(s) {
-			unnamed = append(unnamed, s.Socket)
-		}
-	}
-	isConfined := func(l door.Socket) bool { return all.confine(listenersAt(l.At.Port(), unnamed)) }
+	unnamed := slices.DeleteFunc(slices.Clone(sockets), call.names)
+	isConfined := func(s socket) bool { return all.confine(unnamed, s.At.Port()) }
 	namesNode := slices.ContainsFunc(r.node.PublicAddresses(), func(a lanternway.PublicAddress) bool {
 		return slices.Contains(publicIn(call.Named), a.IP)
 	})
@@ -88,6 +94,14 @@ func (r *Rule) believable(call Call, sockets []socket, all links) []socket {
 		return sockets
 	}
 	return slices.DeleteFunc(sockets, func(s socket) bool { return s.UDP || !s.At.Addr().IsUnspecified() })
+}
+
+// confine reports whether the sockets that listen at a port are, in one IP version, all bound to tunnels.
+func (all links) confine(sockets []socket, port uint16) bool {
+	sockets = slices.DeleteFunc(slices.Clone(sockets), func(s socket) bool { return s.UDP || s.At.Port() != port })
+	return slices.ContainsFunc(byVersion(all.bindingsOf(sockets)), func(group []binding) bool {
+		return len(all.inTunnels(group)) == len(group)
+	})
 }
 
 // HasGone reports whether the IPFS program behind a source is seen to have none of its sockets any more.

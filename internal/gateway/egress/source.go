@@ -35,8 +35,10 @@ type Call struct {
 	Named []netip.AddrPort
 	// Name is the IPNS name that it publishes, written as a peer ID. Such a call gives neither of those.
 	Name string
-	// ShowsMachine says that its records will have a public address of this machine's that is not the node's.
-	ShowsMachine bool
+	// Earlier is the source of the lease that this name has already, if any.
+	Earlier string
+	// Shows are the public addresses other than the node's that its records will have.
+	Shows []netip.Addr
 	// Reads says that it only wants to be introduced. Such a call has no say in what becomes of its leases.
 	Reads bool
 }
@@ -47,10 +49,12 @@ type source struct {
 	// Program is the name by which the user knows it, and Peer is as in a Call.
 	Program string `json:"program"`
 	Peer    string `json:"peer,omitempty"`
-	// Port is the lowest at which it listens in TCP, which tells apart programs of one name.
+	// Port is the lowest at which it listens in TCP, or the one that it names if its sockets are not seen.
 	Port uint16 `json:"port,omitempty"`
-	// ShowsMachine is as in a Call.
-	ShowsMachine bool `json:"shows_machine,omitempty"`
+	// Run is the inode of its oldest socket there, which tells apart the runs of programs at one port.
+	Run uint32 `json:"run,omitempty"`
+	// Shows is as in a Call.
+	Shows []netip.Addr `json:"shows,omitempty"`
 	// Unseen says why its sockets show nothing, if they do not.
 	Unseen kind   `json:"unseen,omitempty"`
 	User   uint32 `json:"user"`
@@ -68,7 +72,9 @@ type binding struct {
 	Interface string     `json:"interface,omitempty"`
 }
 
+// id is the same for each run, so that a client which restarts need not have its library published again.
 func (s source) id() string {
+	s.Run = 0
 	text, _ := json.Marshal(s) // Plain data cannot fail.
 	digest := sha256.Sum256(text)
 	return hex.EncodeToString(digest[:8])
@@ -98,10 +104,10 @@ func (c Call) program() string {
 // sourceOf takes the sockets at the call's ports or, for an IPFS program that has none there, all of its own.
 func sourceOf(call Call, all links, sockets []socket) source {
 	c := call.Caller
-	s := source{Program: call.program(), Peer: call.Peer, ShowsMachine: call.ShowsMachine}
+	s := source{Program: call.program(), Peer: call.Peer, Shows: call.Shows}
 	switch {
 	case !c.Here:
-		s.Unseen, s.Named = elsewhere, publicIn(call.Named)
+		s.Unseen, s.Named, s.Port = elsewhere, publicIn(call.Named), call.Port
 		return s
 	case c.Socket == nil:
 		s.Unseen, s.Named = unseen, publicIn(call.Named)
@@ -115,14 +121,15 @@ func sourceOf(call Call, all links, sockets []socket) source {
 		own = all.withoutDials(own)
 	}
 	for _, l := range own {
-		if !l.UDP {
-			s.Port = min(cmp.Or(s.Port, l.At.Port()), l.At.Port())
+		isLower := cmp.Or(cmp.Compare(l.At.Port(), s.Port), cmp.Compare(l.Inode, s.Run)) < 0
+		if !l.UDP && (s.Port == 0 || isLower) {
+			s.Port, s.Run = l.At.Port(), l.Inode
 		}
 	}
 	bindings := all.bindingsOf(own)
 	switch {
 	case call.isPassedOn(all, own, sockets):
-		s.Unseen, s.Named = relayed, publicIn(call.Named)
+		s.Unseen, s.Named, s.Port = relayed, publicIn(call.Named), cmp.Or(call.Port, s.Port)
 	case len(bindings) == 0 && len(own) > 0:
 		s.Unseen, s.Named = loopbackOnly, publicIn(call.Named)
 	case !call.isIPFS() && isOnLoopback(own):

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/lanternway/lanternway/internal/gateway/door"
 )
@@ -100,36 +100,18 @@ func (h *hostSystem) links() (all links) {
 		all = append(all, l)
 	}
 	if slices.ContainsFunc(all, link.isPPP) {
-		all.markCarried(h.gateways())
-		if h.err == nil {
-			firstLooks.apply(all)
+		sessions, _ := os.ReadFile("/proc/net/pppoe") // Without it, nothing is known.
+		if !all.areDSL(string(sessions)) {
+			all.markCarried(h.gateways())
 		}
 	}
 	return all
 }
 
-// A linkMemory has what each link, by its index, was first taken for. A VPN has its carrier from the start, so
-// another link that comes or goes later says nothing.
-type linkMemory struct {
-	mu      sync.Mutex
-	carried map[int]bool
-}
-
-var firstLooks linkMemory
-
-func (m *linkMemory) apply(all links) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	carried := map[int]bool{}
-	for i, l := range all {
-		if was, isKnown := m.carried[l.index]; isKnown {
-			all[i].mayBeTunnel = was
-		}
-		if l.isPPP() {
-			carried[l.index] = all[i].mayBeTunnel
-		}
-	}
-	m.carried = carried
+// areDSL reports whether each PPP link has one of Linux's PPPoE sessions, which follow a line of headings.
+func (all links) areDSL(sessions string) bool {
+	ppp := slices.DeleteFunc(slices.Clone(all), func(l link) bool { return !l.isPPP() })
+	return strings.Count(sessions, "\n") > len(ppp)
 }
 
 func (l link) isPPP() bool { return strings.HasPrefix(l.name, "ppp") }

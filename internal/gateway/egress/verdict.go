@@ -47,9 +47,11 @@ type verdict struct {
 	doubts, open []doubt
 	// hiding says that one of the open ones is shown to be true.
 	hiding bool
+	// isSighted says that some sighting may be the source's, and onlyByName that nothing is open but a namesake's.
+	isSighted, onlyByName bool
 }
 
-func (v verdict) isOnUsersWord() bool { return v.standing == Published && len(v.doubts) > 0 }
+func (v verdict) isOnUsersWord() bool { return v.standing == Published && len(v.doubts) > len(v.open) }
 
 // A doubt is why there is no evidence. The zero value is none.
 type doubt struct {
@@ -77,7 +79,9 @@ const (
 func (d doubt) isAboutRoutes() bool { return d.Kind == routed || d.Kind == selective }
 
 // isShown reports whether sockets or routes show d. The other kinds only say what the node cannot see.
-func (d doubt) isShown() bool { return d.Kind == bound || d.Kind == routed || d.Kind == halfCovered }
+func (d doubt) isShown() bool {
+	return d.Kind == bound || d.Kind == routed || d == doubt{Kind: halfCovered}
+}
 
 func has(doubts []doubt, k kind) bool {
 	return slices.ContainsFunc(doubts, func(d doubt) bool { return d.Kind == k })
@@ -110,10 +114,13 @@ func (d doubt) describe(f footing) string {
 	case unseen:
 		return "may be in a VPN, which the node cannot see on this system"
 	case relayed:
-		return "does not listen at the port that it names, as when a proxy or a forwarder passes its call on"
+		return "is not seen to listen at a port that it names, as when a proxy or a forwarder passes its call on"
 	case loopbackOnly:
 		return "listens only on loopback, as behind a proxy"
 	case halfCovered:
+		if d.Via != "" {
+			return fmt.Sprintf("may be in a VPN on %s that leaves out one of its addresses", d.Via)
+		}
 		return "is in a VPN that leaves out one of its addresses"
 	case leftVPN:
 		return "may have been in a VPN, and the node now goes out by " + nodes

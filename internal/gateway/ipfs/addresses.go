@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -66,6 +67,9 @@ func isBare(addresses []multiaddr.Multiaddr) bool {
 	return len(addresses) == 1 && len(addresses[0]) == 1
 }
 
+// autoTLSDomain ends the names that Kubo makes of its public IP addresses.
+const autoTLSDomain = ".libp2p.direct/"
+
 // reachable returns p's addresses as strangers should see them. A program at
 // home seldom knows its public IP address, and never for long, so the node fills
 // that in wherever the program has named it or an address on the LAN.
@@ -78,6 +82,8 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) ||
 			slices.Contains(p.replaced, ip)
 		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
+		case strings.Contains(a.String(), autoTLSDomain) && rt.gate.IsInVPN():
+			continue
 		case !ip.IsValid() || allowed && !ours:
 		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
 			continue
@@ -96,35 +102,31 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	return addresses
 }
 
-// machinesIn looks at the public IPs of this machine's or its home's, other than the node's, that p names. An unbound
-// program names every interface's. In a VPN those give the home away, and temporary ones soon lead nowhere.
-// It returns those to replace for these reasons, and whether any is kept.
-func (rt *Router) machinesIn(p provide) (replaced []netip.Addr, keeps bool) {
+// othersIn sorts the public IPs that p names beside the node's into those to replace by the node's and those to keep.
+// A program has them from its interfaces, its router and its settings, so in a VPN any of them may be the home's.
+// Temporary ones soon lead nowhere.
+func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 	var seen []netip.Addr
 	for _, at := range rt.node.Summary().Addresses {
 		seen = append(seen, at.Addr())
 	}
 	for _, at := range p.endpoints() {
-		ip := at.Addr()
-		switch {
-		case slices.Contains(seen, ip), !ip.IsGlobalUnicast(), ip.IsPrivate():
-			continue
-		case rt.gate.WasHome(ip) && rt.gate.IsInVPN():
-			replaced = append(replaced, ip) // It may be the router's, which is on no interface.
-		case !rt.rules.Allows(netip.AddrPortFrom(ip, 1)), !rt.isThisMachine(ip.String()):
+		switch ip := at.Addr(); {
+		case slices.Contains(seen, ip), !ip.IsGlobalUnicast(), ip.IsPrivate(), !rt.rules.Allows(netip.AddrPortFrom(ip, 1)):
 		case rt.isFleeting(ip), rt.gate.IsInVPN():
 			replaced = append(replaced, ip)
 		default:
-			keeps = true
+			kept = append(kept, ip)
 		}
-		seen = append(seen, ip)
+		seen = append(seen, at.Addr())
 	}
-	return replaced, keeps
+	slices.SortFunc(kept, netip.Addr.Compare)
+	return replaced, kept
 }
 
 // areOutdated reports whether any of a lease's addresses would now be replaced.
 func (rt *Router) areOutdated(addresses []multiaddr.Multiaddr) bool {
-	replaced, _ := rt.machinesIn(provide{addresses: addresses})
+	replaced, _ := rt.othersIn(provide{addresses: addresses})
 	return len(replaced) > 0
 }
 

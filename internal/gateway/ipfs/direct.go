@@ -28,8 +28,8 @@ func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node) }
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
 
-func (ownProcess) WasHome(netip.Addr) bool { return false }
-func (ownProcess) HasGone(string) bool     { return false }
+func (ownProcess) Kept(string) []string { return nil }
+func (ownProcess) HasGone(string) bool  { return false }
 
 func (ownProcess) Publishes(context.Context, string) bool { return true }
 
@@ -37,7 +37,7 @@ func (ownProcess) Publishes(context.Context, string) bool { return true }
 // It returns once all of that can be found.
 func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {
 	p := provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime}
-	p.replaced, _ = rt.machinesIn(p)
+	p.replaced, _ = rt.othersIn(p)
 	return rt.publish(ctx, p)
 }
 

@@ -49,7 +49,7 @@ type Gate interface {
 	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
 	IsInVPN() bool
-	WasHome(netip.Addr) bool
+	Kept(source string) []string
 	HasGone(source string) bool
 }
 
@@ -59,19 +59,18 @@ type Router struct {
 	// Refusals has the provides that are not published.
 	Refusals *refusal.Log
 
-	node          Node
-	gate          Gate
-	leases        *lease.Table
-	resolver      resolver
-	isThisMachine func(host string) bool
-	isFleeting    func(netip.Addr) bool
-	broker        *meet.Broker
-	attached      attachment
-	rules         network.Rules
-	maxLifetime   time.Duration
-	mux           http.ServeMux
-	downloads     downloads
-	rounds        rounds
+	node        Node
+	gate        Gate
+	leases      *lease.Table
+	resolver    resolver
+	isFleeting  func(netip.Addr) bool
+	broker      *meet.Broker
+	attached    attachment
+	rules       network.Rules
+	maxLifetime time.Duration
+	mux         http.ServeMux
+	downloads   downloads
+	rounds      rounds
 	// published counts the records that calls have waited for, and that readers get.
 	published atomic.Int64
 }
@@ -81,8 +80,7 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 	n := node.Network()
 	rt := &Router{
 		node: node, gate: gate, leases: leases, rules: network.Rules{Private: n.Private}, maxLifetime: n.MaxLifetime,
-		resolver: madns.DefaultResolver, broker: meet.New(node), isThisMachine: door.IsThisMachine,
-		isFleeting: door.IsFleeting,
+		resolver: madns.DefaultResolver, broker: meet.New(node), isFleeting: door.IsFleeting,
 	}
 	rt.downloads = newDownloads()
 	rt.Refusals = refusal.NewLog("router", lanternway.DefaultLifetime)

@@ -117,8 +117,8 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 // An openGate has evidence for every program.
 type openGate struct{ isInVPN bool }
 
-func (openGate) WasHome(netip.Addr) bool { return false }
-func (openGate) HasGone(string) bool     { return false }
+func (openGate) Kept(string) []string { return nil }
+func (openGate) HasGone(string) bool  { return false }
 
 func (g openGate) IsInVPN() bool { return g.isInVPN }
 
@@ -366,7 +366,7 @@ func TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded(
 		synctest.Test(t, func(t *testing.T) {
 			node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
 			rt := newRouter(t, node)
-			rt.gate, rt.isThisMachine = openGate{c.isInVPN}, func(string) bool { return true }
+			rt.gate = openGate{c.isInVPN}
 			rt.isFleeting = func(netip.Addr) bool { return c.isFleeting }
 			ask(rt, "PUT", "providers/", "", provideBody(kubo, "", `"`+c.named+`"`))
 			if got := <-node.offers; fmt.Sprint(got.Addresses) != "["+c.want+"/p2p/"+kubo+"]" {

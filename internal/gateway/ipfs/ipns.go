@@ -9,6 +9,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,8 +87,10 @@ func (rt *Router) takeName(w http.ResponseWriter, r *http.Request, name PeerID) 
 	if err != nil {
 		err = invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
 	} else {
-		err = rt.publishName(r.Context(), name, encoded, func() (string, error) {
-			return rt.admit(r, rt.callFor(r, name))
+		err = rt.publishName(r.Context(), name, encoded, func(earlier string) (string, error) {
+			call := rt.callFor(r, name)
+			call.Earlier = earlier
+			return rt.admit(r, call)
 		})
 	}
 	if errors.Is(err, lanternway.ErrInvalid) {
@@ -109,12 +112,15 @@ func (rt *Router) callFor(r *http.Request, name PeerID) egress.Call {
 
 // PublishName publishes an IPNS record for a program in the node's own process, and returns once it is saved.
 func (rt *Router) PublishName(ctx context.Context, name PeerID, encoded []byte) error {
-	return rt.publishName(ctx, name, encoded, func() (string, error) { return "", nil })
+	return rt.publishName(ctx, name, encoded, func(string) (string, error) { return "", nil })
 }
+
+// An admission returns the source for a name's lease, given that of the one which it has.
+type admission func(earlier string) (source string, err error)
 
 // publishName asks admit for the source. A name is usually its program's peer ID, and its record has the node's key, so
 // it would give away a program in a VPN as a provide would.
-func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, admit func() (string, error)) error {
+func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, admit admission) error {
 	key, ok := name.peerKey()
 	if !ok {
 		return errKeyType
@@ -123,7 +129,14 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	if err != nil {
 		return err
 	}
-	source, withheld := admit()
+	earlier := rt.leases.SourceOfName(key)
+	source, withheld := admit(earlier)
+	if slices.Contains(rt.gate.Kept(source), earlier) {
+		source = earlier
+		if rt.gate.Publishes(ctx, source) {
+			withheld = nil
+		}
+	}
 	if withheld != nil && !errors.Is(withheld, egress.ErrWithheld) {
 		return withheld
 	}

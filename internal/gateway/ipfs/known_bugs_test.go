@@ -3,8 +3,6 @@ package ipfs
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,18 +19,6 @@ func TestTheRoundOfAKuboThatIsNotAttachedIsMadeUpForAfterItsLeasesHaveRunOut(t *
 		ask(routerOn(t, node, book), "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 		time.Sleep(25 * time.Hour)
 		knownbug.Shows(t, "Y4", leased(routerOn(t, node, book), cids(1)) == 0, "the file waits for Kubo's next round")
-	})
-}
-
-func TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const mapped = "/ip4/198.51.100.1/tcp/24001"
-		node := &fakeNode{offers: make(chan lanternway.Offer, 1)}
-		rt := newRouter(t, node)
-		rt.gate, rt.isThisMachine = openGate{isInVPN: true}, func(string) bool { return false }
-		ask(rt, "PUT", "providers/", "", provideBody(kubo, "", `"/ip4/192.0.2.1/tcp/4001","`+mapped+`"`))
-		published := fmt.Sprint((<-node.offers).Addresses)
-		knownbug.Shows(t, "upnp-in-vpn", strings.Contains(published, mapped), "the record has the home's address")
 	})
 }
 

@@ -85,7 +85,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		}
 		p.addresses = append(p.addresses, rt.behindRelays(r.Context(), p)...)
 		call := egress.Call{Peer: p.id.String(), Named: p.endpoints()}
-		p.replaced, call.ShowsMachine = rt.machinesIn(p)
+		p.replaced, call.Shows = rt.othersIn(p)
 		p.source, p.withheld = rt.admit(r, call)
 		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
 			rt.Refusals.Note(p.withheld, p.keys...)
@@ -188,7 +188,7 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	}
 	content := lease.Lease{
 		Door: lease.Router, Client: p.id.String(), Addresses: rt.reachable(p), Source: p.source,
-		Lifetime: p.lifetime, Slack: p.slack,
+		Lifetime: p.lifetime, Slack: p.slack, Kept: rt.gate.Kept(p.source),
 	}
 	whereabouts := content
 	whereabouts.Lifetime = max(p.lifetime, lanternway.DefaultLifetime)

@@ -92,6 +92,8 @@ type Lease struct {
 	At      netip.AddrPort `json:"at,omitzero"`
 	// Source names the evidence on which the lease is published, as in [Table.Permit]. An empty one needs none.
 	Source string `json:"source,omitempty"`
+	// Kept are sources that a lease stays under, if this only renews it.
+	Kept []string `json:"-"`
 }
 
 // Held is a lease in a Table.

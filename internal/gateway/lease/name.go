@@ -60,6 +60,18 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 	return &Outcome{t, key, Lease{Door: Router}}, nil
 }
 
+// SourceOfName returns that of a name's lease, or "" if it has none.
+func (t *Table) SourceOfName(name identity.Key) (source string) {
+	t.use(func(b ledger.Book, now time.Time) {
+		for _, held := range b.Row(record.NameOf(name)).Word(record.Router).Offers {
+			if held.Live(now) {
+				source = held.Source
+			}
+		}
+	})
+	return source
+}
+
 // CheckNewer fails with [lanternway.ErrSuperseded] if readers would prefer a rival IPNS record. The signatures of both
 // must be known to be good.
 func CheckNewer(name identity.Key, encoded, rival string) error {

@@ -70,6 +70,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 		if at := slices.IndexFunc(leases, isClient(l.Client)); at >= 0 && leases[at].Until.After(now) {
 			old := leases[at]
 			old.Key = key // A row that is known only from a record has no label.
+			if slices.Contains(l.Kept, old.Source) && sameAddresses(old.Addresses, l.Addresses) {
+				held.Source = old.Source
+			}
 			age = max(now.Sub(old.Since), 0).Truncate(time.Millisecond)
 			// A word from before the start will not do, since the user may have withdrawn the key after a backup.
 			// That is too dear for a library, where the announce after the node has learned of it brings the key back.

@@ -93,6 +93,8 @@ type openGate struct{}
 
 func (openGate) Admit(context.Context, egress.Call) (string, error) { return "", nil }
 
+func (openGate) Kept(string) []string { return nil }
+
 func (openGate) Publishes(context.Context, string) bool { return true }
 
 func story(t *testing.T, tell func(*testing.T, *fakeNode, *Tracker)) {
