@@ -52,6 +52,7 @@ func New(node *lanternway.Node, h host.Host) (*Router, error) {
 func (r *Router) Close() error {
 	r.stop()
 	<-r.stopped
+	r.router.Leave(ipfs.PeerID(r.host.ID()))
 	return nil
 }
 

@@ -217,21 +217,18 @@ func (r *Rule) LeadsOut(ips []netip.Addr) bool {
 	})
 }
 
-// IsInVPN reports whether the node may be going out by one, or is likely to again.
+// IsInVPN reports whether the node may be going out by one.
 func (r *Rule) IsInVPN() bool {
-	r.mu.Lock()
-	isExpected := r.device != "" || slices.ContainsFunc(r.state.Sightings, func(seen sighting) bool {
-		isLeft := func(c confirmation) bool { return c.Program == seen.Program && c.Doubt == doubt{Kind: leftVPN} }
-		return seen.Shared && !slices.ContainsFunc(r.state.Confirmations, isLeft)
-	})
-	r.mu.Unlock()
 	sys := r.system()
 	f := r.readFooting(sys)
-	return isExpected || slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover != "" }) || sys.failure() != nil
+	isCovered := slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover != "" })
+	return isCovered || f.links.isTunnel(r.device) || sys.failure() != nil
 }
 
 // IsInVPN is [Rule.IsInVPN] for a node that has no Rule.
-func IsInVPN(node Node) bool { return (&Rule{node: node, system: readHost}).IsInVPN() }
+func IsInVPN(node Node, device string) bool {
+	return (&Rule{node: node, system: readHost, device: device}).IsInVPN()
+}
 
 // watch sleeps while no program has leases, so that it costs an idle node nothing.
 func (r *Rule) watch(ctx context.Context) {
@@ -278,7 +275,9 @@ func (r *Rule) review() {
 	}
 	for id, v := range verdicts {
 		// An IPFS program repeats its files only once a day, so its last call speaks against its earlier ones too.
-		if last := verdicts[r.state.Latest[r.state.Sources[id].Peer]]; last.standing == Withheld && !v.hiding {
+		// The addresses that it has named say nothing of those, though.
+		last := verdicts[r.state.Latest[r.state.Sources[id].Peer]]
+		if !v.hiding && slices.ContainsFunc(last.open, func(d doubt) bool { return d.Kind != halfCovered }) {
 			v.onlyByName = last.onlyByName && (v.onlyByName || v.standing != Withheld)
 			v.standing, v.open, v.hiding = Withheld, last.open, last.hiding
 		}

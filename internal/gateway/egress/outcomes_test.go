@@ -278,13 +278,19 @@ func TestAMappedKuboFollowsAServiceNode(t *testing.T) {
 	})
 }
 
-func TestAVPNThatIsDownIsExpectedBack(t *testing.T) {
+func TestACallWhileTheVPNIsDownTakesNoEarlierLeaseWithIt(t *testing.T) {
 	story(t, func(m *machine) {
-		m.hold(m.callFrom(lo, "0.0.0.0"))
-		before := m.IsInVPN()
 		m.goOut("tun0", exitIP)
-		if m.goOut("eth0", home); before || !m.IsInVPN() {
-			t.Errorf("before the VPN: %t, and after it: %t", before, m.IsInVPN())
+		call := fromKubo(m.callFrom(lo, "0.0.0.0"), "[2001:db8::2]:6881")
+		earlier := m.hold(call)
+		m.goOut("eth0", home)
+		call.Shows = []netip.Addr{ip("2001:db8::2")}
+		later := m.hold(call)
+		if m.IsInVPN() {
+			t.Error("a VPN that is down counts as up")
 		}
+		m.goOut("tun0", exitIP)
+		m.expect(earlier, at(exitIP))
+		m.expect(later, suspended)
 	})
 }

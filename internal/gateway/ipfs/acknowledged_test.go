@@ -1,6 +1,7 @@
 package ipfs
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -165,4 +166,68 @@ func TestAStartRevivesNoLeaseAndAsksKuboInstead(t *testing.T) {
 	if rt.CatchUp(t.Context()); leased(rt, cids(1)) > 0 || !asked.Load() {
 		t.Errorf("%d leases are back, and Kubo has been asked: %t", leased(rt, cids(1)), asked.Load())
 	}
+}
+
+// A crowdedNode has a second page for every key.
+type crowdedNode struct {
+	*fakeNode
+	second lanternway.Answer
+}
+
+func (n crowdedNode) Find(_ context.Context, _ lanternway.Key, q lanternway.Query) (lanternway.Answer, error) {
+	if q.Cursor != "" {
+		time.Sleep(time.Second)
+		return n.second, nil
+	}
+	return lanternway.Answer{Records: n.providers.Records, Next: "second"}, nil
+}
+
+func TestAHostIsFoundThoughOthersFillTheFirstPageUnderItsID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, hosts := peerIDOf(lanternway.PeerKey{1}), []lanternway.Record{record(2, "/ip4/192.0.2.9/tcp/4001/p2p/"+idOf(1))}
+		node := &fakeNode{providers: lanternway.Answer{Records: hosts}}
+		rt := newRouter(t, node)
+		if _, err := rt.FindPeer(t.Context(), id); err != nil {
+			t.Fatalf("alone under its ID, the host is not found: %v", err)
+		}
+		rt.node, node.providers.Records = crowdedNode{node, lanternway.Answer{Records: hosts}}, nil
+		for member := range byte(20) {
+			node.providers.Records = append(node.providers.Records, record(10+member, "/ip4/192.0.2.66/tcp/1"))
+		}
+		node.providers.Records[0] = record(9, "/ip4/192.0.2.66/tcp/1/p2p/"+idOf(1))
+		if found, err := rt.FindPeer(t.Context(), id); !strings.Contains(fmt.Sprint(found), "192.0.2.9/") {
+			t.Errorf("a host whose record is on the second page is found at %v: %v", found, err)
+		}
+		rt.node, node.providers.Records = crowdedNode{node, lanternway.Answer{Next: "more"}}, node.providers.Records[1:]
+		if _, err := rt.FindPeer(t.Context(), id); !errors.Is(err, lanternway.ErrTimedOut) {
+			t.Errorf("pages without end give %v", err)
+		}
+	})
+}
+
+func TestTheNewestHostComesFirstAndOneThatHasLeftMakesRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{}
+		book := leasetest.New(t, node)
+		rt := routerOn(t, node, book)
+		key, _ := parseCID(rawCID)
+		for run := range byte(12) {
+			id := peerIDOf(lanternway.PeerKey{run + 1})
+			err := rt.Provide(t.Context(), id, usualAddresses(4001+int(run)), []lanternway.Key{key})
+			node.providers.Records = []lanternway.Record{record(0, strings.Fields(strings.Trim(book.Says(key), "[]"))...)}
+			if found, _, _ := rt.FindProviders(t.Context(), key, ""); err != nil || found[0].ID != id.String() {
+				t.Fatalf("in run %d the host is not the first provider: %v", run+1, err)
+			}
+			rt.Leave(id)
+		}
+	})
+}
+
+func TestAHostOnLoopbackIsNotToldThatItCanBeFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/127.0.0.1/tcp/1")}
+		if newRouter(t, &fakeNode{}).Provide(t.Context(), peerIDOf(lanternway.PeerKey{1}), at, nil) == nil {
+			t.Error("there is no error")
+		}
+	})
 }

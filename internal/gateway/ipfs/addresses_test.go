@@ -1,13 +1,18 @@
 package ipfs
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
 )
 
@@ -49,4 +54,46 @@ func TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN(t *testing.T) 
 			t.Errorf("the record has %s", published)
 		}
 	})
+}
+
+// A shutGate publishes nobody, and notes what the last call would have shown.
+type shutGate struct {
+	openGate
+	shows []netip.Addr
+}
+
+func (*shutGate) Publishes(context.Context, string) bool { return false }
+
+func (g *shutGate) Admit(_ context.Context, call egress.Call) (string, error) {
+	g.shows = call.Shows
+	return "", nil
+}
+
+func TestTheGateIsToldOfAnAddressThatACallWithoutALinkTakesOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt, gate := newRouter(t, &fakeNode{}), &shutGate{}
+		rt.gate = gate
+		for _, named := range []string{`"/ip4/198.51.100.1/tcp/1"`, `"/ip4/127.0.0.1/tcp/1"`} {
+			if ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], named)); fmt.Sprint(gate.shows) != "[198.51.100.1]" {
+				t.Errorf("for %s the gate is told of %v", named, gate.shows)
+			}
+		}
+	})
+}
+
+func TestAWithheldKuboIsNotMadeToDial(t *testing.T) {
+	for gate, want := range map[Gate]bool{openGate{}: true, &shutGate{}: false} {
+		var dialled atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			dialled.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "swarm/connect"))
+			fmt.Fprintf(w, `{"ID": %q, "Strings": ["/ip4/0.0.0.0/tcp/4001"]}`, kubo)
+		}))
+		rt := newRouter(t, &fakeNode{providers: lanternway.Answer{Records: []lanternway.Record{record(2, "/ip4/192.0.2.9/tcp/1")}}})
+		rt.gate = gate
+		rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String()), Sought: []lanternway.Key{relayKey}}
+		if rt.reconnect(t.Context(), egress.Call{}); dialled.Load() != want {
+			t.Errorf("behind %T, Kubo has dialled: %t", gate, !want)
+		}
+		server.Close()
+	}
 }

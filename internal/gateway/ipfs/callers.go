@@ -51,9 +51,18 @@ func (rt *Router) publishedProgram(ctx context.Context, k Kubo, call egress.Call
 	}
 	id, _ := parsePeerID(k.ID)
 	p.Identity, _ = id.peerKey()
-	p.Port, call.Named = portIn(addresses[quic][1:]), provide{addresses: addresses}.endpoints()
+	p.Port = portIn(addresses[quic][1:])
+	return p, rt.wouldPublish(ctx, call, addresses)
+}
+
+// wouldPublish reports whether a provide would be published for a Kubo that has made call, and listens at addresses.
+func (rt *Router) wouldPublish(ctx context.Context, call egress.Call, addresses []multiaddr.Multiaddr) bool {
+	if len(addresses) == 0 {
+		return false
+	}
+	call.Named = provide{addresses: addresses}.endpoints()
 	source, err := rt.gate.Admit(ctx, call)
-	return p, err == nil && rt.gate.Publishes(ctx, source)
+	return err == nil && rt.gate.Publishes(ctx, source)
 }
 
 // Answer has the attached Kubo dial the callers under whose keys it is published, until there are no more callers.

@@ -23,7 +23,7 @@ func Embedded(node *lanternway.Node) *Router { return New(node, lease.Of(node), 
 
 type ownProcess struct{ node *lanternway.Node }
 
-func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node) }
+func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node, "") }
 
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
@@ -38,8 +38,18 @@ func (ownProcess) Publishes(context.Context, string) bool { return true }
 func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiaddr, keys []lanternway.Key) error {
 	p := provide{id: id, keys: keys, addresses: at, lifetime: lanternway.DefaultLifetime}
 	p.replaced, _ = rt.othersIn(p)
-	return rt.publish(ctx, p)
+	rt.noteHost(id, lease.Unchecked)
+	err := rt.publish(ctx, p)
+	if err == nil && len(keys) == 0 && isBare(rt.lastOf(id).Addresses) {
+		return invalid("the host has no address at which others could reach it")
+	}
+	return err
 }
+
+// Leave says that a host has ended. Its leases stay until another host needs their places.
+func (rt *Router) Leave(id PeerID) { rt.noteHost(id, lease.Doubted) }
+
+func (rt *Router) noteHost(id PeerID, s lease.Standing) { rt.leases.Note(rt.lastOf(id), s) }
 
 // FindProviders returns the peers in one page of a key's records, and the cursor for the next if there is one.
 func (rt *Router) FindProviders(ctx context.Context, key lanternway.Key, cursor string) ([]Peer, string, error) {

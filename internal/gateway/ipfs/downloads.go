@@ -81,7 +81,7 @@ func (rt *Router) noteSought(key lanternway.Key) {
 // reconnect looks the keys up anew, since their providers may have moved or changed.
 func (rt *Router) reconnect(ctx context.Context, call egress.Call) {
 	k := rt.attached.get()
-	if len(k.Sought) == 0 || !k.isRunning(ctx) {
+	if len(k.Sought) == 0 || !rt.wouldPublish(ctx, call, k.listening(ctx)) {
 		return
 	}
 	var all sync.WaitGroup

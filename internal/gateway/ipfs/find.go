@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"mime"
 	"net/http"
 	"slices"
@@ -24,7 +25,11 @@ const (
 
 	// maxPerOwner is room for Kubo's four transports over both IP versions, or for one address of each program.
 	maxPerOwner = lease.MaxPeers
+	// pagesTime is for how long further pages under a peer ID are asked for.
+	pagesTime = 10 * time.Second
 )
+
+var errCrowdedID = fmt.Errorf("%w: the peer ID has more records than could be read", lanternway.ErrTimedOut)
 
 // A Peer is a record in the peer schema.
 type Peer struct {
@@ -77,7 +82,7 @@ func (rt *Router) locate(ctx context.Context, id PeerID) (lanternway.Answer, err
 	heard := make(chan error, 1)
 	go func() {
 		var err error
-		said, err = rt.node.Find(ctx, key, lanternway.Query{Online: true})
+		said, err = rt.saidOf(ctx, id, key)
 		heard <- err
 	}()
 	if node, ok := id.peerKey(); ok {
@@ -91,6 +96,34 @@ func (rt *Router) locate(ctx context.Context, id PeerID) (lanternway.Answer, err
 		}
 	}
 	err = <-heard
+	return said, err
+}
+
+// saidOf returns the records under a program's ID that name it. Any member may publish there, so it reads every page
+// that it has time for, and says that there are none only after the last.
+func (rt *Router) saidOf(ctx context.Context, id PeerID, key lanternway.Key) (said lanternway.Answer, err error) {
+	isIts := func(a multiaddr.Multiaddr) bool {
+		_, named := splitPeerID(a)
+		return named == id
+	}
+	for q, began := (lanternway.Query{Online: true}), time.Now(); err == nil; {
+		var page lanternway.Answer
+		page, err = rt.node.Find(ctx, key, q)
+		for _, r := range page.Records {
+			if slices.ContainsFunc(r.Addresses, isIts) || peerIDOf(r.Owner) == id {
+				said.Records = append(said.Records, r)
+			}
+		}
+		q.Cursor = page.Next
+		if q.Cursor == "" {
+			err = cmp.Or(err, lanternway.ErrNotFound)
+		} else if time.Since(began) > pagesTime {
+			err = cmp.Or(err, errCrowdedID)
+		}
+	}
+	if len(said.Records) > 0 {
+		return said, nil
+	}
 	return said, err
 }
 

@@ -86,13 +86,16 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		p.addresses = append(p.addresses, rt.behindRelays(r.Context(), p)...)
 		call := egress.Call{Peer: p.id.String(), Named: p.endpoints()}
 		p.replaced, call.Shows = rt.othersIn(p)
+		p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
+		if earlier := rt.earlierAddresses(p); earlier != nil {
+			_, call.Shows = rt.othersIn(provide{addresses: earlier})
+		}
 		p.source, p.withheld = rt.admit(r, call)
 		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
 			rt.Refusals.Note(p.withheld, p.keys...)
 			rt.carry(p)
 			return p.withheld
 		}
-		p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
 		provides = append(provides, p)
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), provideTime, errSlow)
@@ -195,9 +198,8 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 	whereabouts.Slack = whereabouts.Lifetime / 24 // Kubo makes a call for each block, and one record serves them all.
 
 	keys := append([]lanternway.Key{self}, p.keys...)
-	last := rt.lastOf(p.id)
-	if p.withheld == nil && rt.isLinkless(p, content.Addresses, last.Addresses) && !rt.areOutdated(last.Addresses) {
-		content.Addresses = last.Addresses
+	if earlier := rt.earlierAddresses(p); p.withheld == nil && earlier != nil {
+		content.Addresses = earlier
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
 
@@ -261,12 +263,14 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 }
 
 // dropOneThatHasGone ends the oldest lease on key whose program has ended, if there is one. A libp2p host takes a new
-// ID at each start unless it is given one. One in the node's own process has ended unless it has called since then.
+// ID at each start unless it is given one. One in the node's own process has ended if it has said so, or has not
+// called since the node started.
 func (rt *Router) dropOneThatHasGone(key lanternway.Key) bool {
 	for _, h := range rt.leases.On(key, lease.Router) {
 		id, _ := parsePeerID(h.Client)
 		self, _ := id.key()
-		if rt.gate.HasGone(h.Source) || (h.Source == "" && !rt.leases.IsFresh(self, lease.Router)) {
+		hasLeft := rt.lastOf(id).Standing == lease.Doubted || !rt.leases.IsFresh(self, lease.Router)
+		if rt.gate.HasGone(h.Source) || (h.Source == "" && hasLeft) {
 			return rt.leases.Release(key, lease.Router, h.Client)
 		}
 	}
@@ -291,6 +295,15 @@ func (rt *Router) lastOf(id PeerID) lease.Held {
 		}
 	}
 	return lease.Held{}
+}
+
+// earlierAddresses returns those of a program's last call, if they are to stand in for the ones in p.
+func (rt *Router) earlierAddresses(p provide) []multiaddr.Multiaddr {
+	last := rt.lastOf(p.id).Addresses
+	if rt.isLinkless(p, rt.reachable(p), last) && !rt.areOutdated(last) {
+		return last
+	}
+	return nil
 }
 
 // isLinkless reports whether a program names fewer addresses than it did only because its machine has no link. Kubo

@@ -122,11 +122,15 @@ func (h Held) extendedBy(next Held) Held {
 	return next
 }
 
-// with returns leases with h in the place of its client's, or else at the end.
+// with returns leases with h in the place of its client's, or else added. Readers of the router may ask for only a few
+// providers, and the earlier ones may be this program's earlier runs, so there it comes first.
 func with(leases []Held, h Held) []Held {
 	if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
 		leases[at] = h
 		return leases
+	}
+	if h.Door == Router {
+		return slices.Insert(leases, 0, h)
 	}
 	return append(leases, h)
 }
