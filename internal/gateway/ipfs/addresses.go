@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -75,14 +76,14 @@ const autoTLSDomain = ".libp2p.direct/"
 // that in wherever the program has named it or an address on the LAN.
 func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	ending := multiaddr.StringCast("/p2p/" + p.id.String())
-	public := rt.node.Summary().Addresses
+	public, isInVPN := rt.node.Summary().Addresses, sync.OnceValue(rt.gate.IsInVPN)
 	for _, a := range p.addresses {
 		a, _ = splitPeerID(a)
 		ip, rest := lease.SplitIP(a)
 		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) ||
 			slices.Contains(p.replaced, ip)
 		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
-		case strings.Contains(a.String(), autoTLSDomain) && rt.gate.IsInVPN():
+		case strings.Contains(a.String(), autoTLSDomain) && isInVPN():
 			continue
 		case !ip.IsValid() || allowed && !ours:
 		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
@@ -99,7 +100,7 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	if len(addresses) == 0 {
 		return []multiaddr.Multiaddr{ending}
 	}
-	return addresses
+	return lease.ByUse(addresses)
 }
 
 // othersIn sorts the public IPs that p names beside the node's into those to replace by the node's and those to keep.
@@ -107,13 +108,14 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 // Temporary ones soon lead nowhere.
 func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 	var seen []netip.Addr
+	isInVPN := sync.OnceValue(rt.gate.IsInVPN)
 	for _, at := range rt.node.Summary().Addresses {
 		seen = append(seen, at.Addr())
 	}
 	for _, at := range p.endpoints() {
 		switch ip := at.Addr(); {
 		case slices.Contains(seen, ip), !ip.IsGlobalUnicast(), ip.IsPrivate(), !rt.rules.Allows(netip.AddrPortFrom(ip, 1)):
-		case rt.isFleeting(ip), rt.gate.IsInVPN():
+		case isInVPN(), rt.isFleeting(ip):
 			replaced = append(replaced, ip)
 		default:
 			kept = append(kept, ip)

@@ -97,3 +97,17 @@ func TestAWithheldKuboIsNotMadeToDial(t *testing.T) {
 		server.Close()
 	}
 }
+
+func TestAProvideBeyondTheLimitsIsRefusedBeforeItIsDecoded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rt := newRouter(t, &fakeNode{})
+		for named, want := range map[string]string{
+			`"/p2p/Qm` + strings.Repeat("2", 5000) + `"`:                                 "too long for an address",
+			strings.Repeat(`"/ip4/192.0.2.9/tcp/1",`, maxAddresses) + `"/ip4/192.0.2.9"`: "at most 1000 addresses",
+		} {
+			if got := ask(rt, "PUT", "providers/", "", provideBody(kubo, "", named)).Body.String(); !strings.Contains(got, want) {
+				t.Errorf("%.40s gets %s", named, got)
+			}
+		}
+	})
+}

@@ -87,7 +87,7 @@ func TestAKuboThatFindsNoBlockIsConnectedToTheFilesPresentProviders(t *testing.T
 		if r.URL.Path == "/api/v0/swarm/connect" {
 			dials <- r.URL.Query()["arg"]
 		}
-		json.NewEncoder(w).Encode(map[string]any{"ID": kubo})
+		json.NewEncoder(w).Encode(map[string]any{"ID": kubo, "Strings": []string{"/ip4/0.0.0.0/tcp/4001"}})
 	}))
 	defer server.Close()
 	node, path := new(fakeNode), filepath.Join(t.TempDir(), KuboFileName)

@@ -26,6 +26,27 @@ func parseCID(s string) (lanternway.Key, error) {
 	return lanternway.KeyFromMultihash(c.Hash())
 }
 
+// A provide may name maxAddresses, of maxAddressLength each. That is room for Kubo on a hundred interfaces.
+const maxAddresses, maxAddressLength = 1000, 1024
+
+func parseAddresses(texts []string) ([]multiaddr.Multiaddr, error) {
+	if len(texts) > maxAddresses {
+		return nil, invalid("a provide may have at most %d addresses", maxAddresses)
+	}
+	var addresses []multiaddr.Multiaddr
+	for _, text := range texts {
+		if len(text) > maxAddressLength {
+			return nil, invalid("%.80q is too long for an address", text)
+		}
+		a, err := multiaddr.NewMultiaddr(text)
+		if err != nil {
+			return nil, invalid("the payload: %.200v", err)
+		}
+		addresses = append(addresses, a)
+	}
+	return addresses, nil
+}
+
 // A PeerID is a libp2p peer ID in binary form: a multihash of a public key.
 type PeerID string
 

@@ -150,7 +150,7 @@ func (s signedProvide) check() (p provide, err error) {
 	var payload struct {
 		ID          string
 		Keys        []string
-		Addrs       []multiaddr.Multiaddr
+		Addrs       []string
 		AdvisoryTTL time.Duration
 	}
 	if err := json.Unmarshal(s.Payload, &payload); err != nil {
@@ -166,7 +166,11 @@ func (s signedProvide) check() (p provide, err error) {
 		}
 		p.keys = append(p.keys, key)
 	}
-	p.addresses, p.lifetime = payload.Addrs, max(cmp.Or(payload.AdvisoryTTL, lanternway.DefaultLifetime), time.Second)
+	p.addresses, err = parseAddresses(payload.Addrs)
+	if err != nil {
+		return p, err
+	}
+	p.lifetime = max(cmp.Or(payload.AdvisoryTTL, lanternway.DefaultLifetime), time.Second)
 	return p, s.verify(p.id)
 }
 
@@ -174,6 +178,9 @@ func (s signedProvide) verify(id PeerID) error {
 	key, ok := id.peerKey()
 	if !ok {
 		return fmt.Errorf(`%w: the peer's key must be Ed25519; "ipfs key rotate" makes one`, ErrUnsupported)
+	}
+	if len(s.Signature) > maxName {
+		return errSignature
 	}
 	digest := sha256.Sum256(s.Payload)
 	if _, signature, err := multibase.Decode(s.Signature); err != nil || !ed25519.Verify(key[:], digest[:], signature) {

@@ -41,12 +41,16 @@ func AtPort(port uint16) []multiaddr.Multiaddr {
 	return []multiaddr.Multiaddr{multiaddr.StringCast("/ip4/0.0.0.0" + tcp), multiaddr.StringCast("/ip6/::" + tcp)}
 }
 
-// byUse returns addresses with those first that reach farthest, and among those the shortest, since the long ones are
+// maxAddresses is how many a lease keeps, which is more than fit in a record.
+const maxAddresses = 64
+
+// ByUse returns addresses with those first that reach farthest, and among those the shortest, since the long ones are
 // for browsers and relays. A record gives up the last if it has no room, and readers take only the first few.
-func byUse(addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
-	return slices.SortedStableFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
+func ByUse(addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	sorted := slices.SortedStableFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(cmp.Compare(nearness(a), nearness(b)), cmp.Compare(len(a.Bytes()), len(b.Bytes())))
 	})
+	return sorted[:min(len(sorted), maxAddresses)]
 }
 
 func nearness(a multiaddr.Multiaddr) int {

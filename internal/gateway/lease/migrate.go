@@ -120,7 +120,7 @@ func (e *filed) moveInto(b ledger.Book, key lanternway.Key) {
 		if l.Via != "" {
 			l.Source = unknownSource
 		}
-		l.Addresses = byUse(l.Addresses)
+		l.Addresses = ByUse(l.Addresses)
 		offers[l.Door.writer()] = append(offers[l.Door.writer()], offersOf([]Held{l.Held})...)
 	}
 	switch h := e.Hand; {
@@ -194,7 +194,7 @@ func announcesIn(offer ledger.Offer) []Held {
 	all.Partial = slices.ContainsFunc(addresses, Downloading.Equal)
 	all.Addresses = slices.DeleteFunc(addresses, Downloading.Equal)
 	leases := byClient(all)
-	other := func(h Held) bool { return !sameAddresses(byUse(h.Addresses), AtPort(Endpoint(h.Addresses[0]).Port())) }
+	other := func(h Held) bool { return !sameAddresses(ByUse(h.Addresses), AtPort(Endpoint(h.Addresses[0]).Port())) }
 	if offer.Lifetime > AnnounceLifetime || slices.ContainsFunc(leases, other) {
 		return nil
 	}

@@ -58,7 +58,7 @@ func (t *Table) use(f func(b ledger.Book, now time.Time)) {
 // Hold starts or extends a lease, and returns how long the client has held it. It fails only with
 // [ErrFull] or [ErrCrowded]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
-	l.Addresses = byUse(l.Addresses)
+	l.Addresses = ByUse(l.Addresses)
 	outcome = &Outcome{t, recordKey(key), l}
 	t.use(func(b ledger.Book, now time.Time) {
 		row, writer := b.Row(recordKey(key)), l.Door.writer()

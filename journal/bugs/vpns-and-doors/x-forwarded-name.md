@@ -6,6 +6,8 @@
 
 **Cause.** A call for a name gives no ports, and [a service cannot tell which of a user's sockets are the caller's](x-service-takes-others-sockets.md). `believable` then accepts any unbound one.
 
-**Fix.** None has been tried, and the bug is open as `forwarded-name`. Accepting none would withhold the names of plain Kubos.
+**Fix.** A new name is traced to a peer only by its ID, or by the attached Kubo's list of keys. Any other is withheld. The same goes for a name from a container. A name that is published already is judged as before, since its tie to the node is no news. See also [the common cause](x-guesses-were-remembered.md).
 
-**Test.** `TestAServicePublishesNoNameForAKuboBehindAForwarder` in `egress` is expected to fail.
+**Cost.** Beside a service, a Kubo that was set up by hand must be attached, or have each new name from `ipfs key gen` confirmed.
+
+**Test.** `TestAServicePublishesNoNameForAKuboBehindAForwarder` in `egress`.

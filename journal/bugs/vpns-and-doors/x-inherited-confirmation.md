@@ -6,6 +6,8 @@
 
 **Cause.** A BitTorrent client has no lasting ID, so [its confirmation goes by its name and IP](x-confirmation-goes-by-ip.md).
 
-**Fix.** None has been tried, and the bug is open as `inherited-confirmation`. Going by the port too would end the confirmation of a client that picks a new port at each start.
+**Fix.** A confirmation for a client elsewhere or behind a forwarder holds for its port. If several programs have called from one IP, the user must say which is meant: the seeded test showed that confirming the open one after a swap also published the leases that the hidden one had left there. See also [the common cause](x-guesses-were-remembered.md).
 
-**Test.** `TestAClientInAContainerInheritsNoConfirmationWithItsIP` in `egress` is expected to fail.
+**Cost.** Such a client needs a fixed port. One with the same name, IP and port sends the same bytes as a restart of the confirmed one, and is still taken for it.
+
+**Test.** `TestAClientInAContainerInheritsNoConfirmationWithItsIP` in `egress`.

@@ -6,6 +6,8 @@
 
 **Cause.** A PPP link that another could be carrying [may be a VPN](v1-drop-publishes-home.md), and the node remembers that its programs were on one. After the restart the same link is plainly the line.
 
-**Fix.** None has been tried, and the bug is open as `line-beside-link`.
+**Fix.** The sighting has the link's public address, at which the program goes on passing. It is dropped once peers show that address through a link that nothing could carry. Links with PPPoE sessions are lines from the start. This kernel has no PPP, so that part was tested only on the text of `/proc/net/pppoe`. See also [the common cause](x-guesses-were-remembered.md).
 
-**Test.** `TestALineThatIsDialledBesideAnotherLinkIsNoVPN` in `egress` is expected to fail.
+**Cost.** A PPP line without PPPoE needs one confirmation if its address changes while the other link still has a gateway. That looks just like a VPN that has dropped to a line.
+
+**Test.** `TestALineThatIsDialledBesideAnotherLinkIsNoVPN` and `TestAVPNThatHasLostItsCarrierIsNoLine` in `egress`.

@@ -6,6 +6,8 @@
 
 **Cause.** The node tells two clients of one name apart only if the open one is listening at its port when the other is first seen in the VPN. Otherwise they may be one client that has changed its port. The earlier format has no ports.
 
-**Fix.** None has been tried, and the bug is open as `open-namesake`. Going by a listener at the VPN's port [has published a hidden client](x-vpn-memory-regressions.md). A fix must know whose that listener is.
+**Fix.** A sighting that may be a namesake's withdraws nothing. The leases that are published are renewed where they are, and only new keys wait. The node knows a run of a program by its socket's inode, so it also sees when the two are running side by side, and then publishes new keys too. See also [the common cause](x-guesses-were-remembered.md).
 
-**Tests.** `TestAnOpenClientKeepsItsRecordsIfItStartsAfterANamesakeInAVPN` and `TestAnUpgradeKeepsAnOpenClientBesideANamesakeInAVPN` in `egress` are expected to fail.
+**Cost.** If the open client restarts while the hidden one is off, its new torrents need a confirmation, and all of them do once the node has moved.
+
+**Test.** `TestAnOpenClientKeepsItsRecordsIfItStartsAfterANamesakeInAVPN` and `TestAnUpgradeKeepsAnOpenClientBesideANamesakeInAVPN` in `egress`.

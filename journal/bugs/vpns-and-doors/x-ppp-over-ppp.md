@@ -6,6 +6,8 @@
 
 **Cause.** The third link could be carrying either PPP link, so both are `onCarriedLink`. The node remembers only the kind of cover that a program has been under, and takes the line for one as good as the VPN.
 
-**Fix.** None has been tried, and the bug is open as `ppp-over-ppp`. The link's name would be weak evidence, since PPP links take the first free number.
+**Fix.** A sighting on a carried link has the address to which that led, and the program passes only there or in a sure tunnel. The link's name would be weak evidence, since PPP links take the first free number. See also [the common cause](x-guesses-were-remembered.md).
 
-**Test.** `TestAPPPVPNOverAPPPLineDoesNotFallBack` in `egress` is expected to fail.
+**Cost.** A VPN by PPP or IPsec that comes back at another address needs one confirmation.
+
+**Test.** `TestAPPPVPNOverAPPPLineDoesNotFallBack` in `egress`.

@@ -6,6 +6,8 @@
 
 **Cause.** In a VPN the node [replaces the machine's own addresses](x-kubo-names-homes-ipv6.md). It also replaces [those at which it has itself been](x-forced-round-shows-home.md). A node that has run only in the VPN since the home got its address does not know that one, and keeps it, like that of a server which the user has told Kubo to announce.
 
-**Fix.** None has been tried, and the bug is open as `upnp-in-vpn`. Replacing every public address in a VPN would also take away those that the user has chosen.
+**Fix.** In a VPN, every public IP that a program names is replaced by the node's, and names under `libp2p.direct`, which spell one out, are left out. A lease that got such an address outside the VPN is withheld inside it. The list of the node's earlier addresses is gone. Testers had meanwhile shown two more gaps in that list on real processes: a node without programs noted nothing, and one that had just started knew no address. See also [the common cause](x-guesses-were-remembered.md).
 
-**Tests.** `TestAKuboThatNamesTheHomeFromInsideAVPNIsNotPublishedAsItIs` in `egress` and `TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN` in `ipfs` are expected to fail. A fix in either package would do.
+**Cost.** A user in a VPN who announces another server must give its DNS name.
+
+**Test.** `TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN` in `ipfs`, and `TestALeaseWithAnAddressThatMayBeTheHomesIsNotPublishedInAVPN` in `egress`.
