@@ -221,7 +221,7 @@ func (r *Rule) LeadsOut(ips []netip.Addr) bool {
 func (r *Rule) IsInVPN() bool {
 	sys := r.system()
 	f := r.readFooting(sys)
-	isCovered := slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover != "" })
+	isCovered := slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover() != "" })
 	return isCovered || f.links.isTunnel(r.device) || sys.failure() != nil
 }
 

@@ -30,9 +30,10 @@ type exit struct {
 	route route
 	// link is the interface that has the public address, or else that of the route.
 	link string
-	// cover is what may lie between the machine and that address, and way tells the route's link from any later one.
-	cover cover
-	way   string
+	// linkCover and routeCover are those of that interface and of the route's.
+	linkCover, routeCover cover
+	// way tells the route from any later one by a link of the same name.
+	way string
 	// own says that the machine has the address itself, and confirmed that peers have shown it since the last change.
 	own, confirmed bool
 }
@@ -64,10 +65,8 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 		if listen.IsLoopback() {
 			e.route = route{} // Such a node is in a network on one machine, and never goes out.
 		}
-		e.cover, e.way = f.links.coverOf(e.link), fmt.Sprint(e.route, f.links.named(e.route.link).index)
-		if !e.isSure() {
-			e.cover = cmp.Or(f.links.coverOf(e.route.link), e.cover)
-		}
+		e.linkCover, e.routeCover = f.links.coverOf(e.link), f.links.coverOf(e.route.link)
+		e.way = fmt.Sprint(e.route, f.links.named(e.route.link).index)
 		f.exits = append(f.exits, e)
 	}
 	return f
@@ -76,7 +75,8 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 // sameAs compares addresses and routes, whatever peers have confirmed.
 func (f footing) sameAs(other footing) bool {
 	return reflect.DeepEqual(f.rules, other.rules) && slices.EqualFunc(f.exits, other.exits, func(a, b exit) bool {
-		return a.public == b.public && a.way == b.way && a.link == b.link && a.cover == b.cover
+		a.confirmed = b.confirmed
+		return a == b
 	})
 }
 
@@ -88,6 +88,15 @@ func (e exit) isSure() bool {
 
 func (f footing) isSure() bool {
 	return !slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isSure() })
+}
+
+// cover returns what may lie between the machine and e's address. Until peers have answered, they may be beyond the
+// route's tunnel or on the machine's own link.
+func (e exit) cover() cover {
+	if !e.isSure() && e.routeCover != "" {
+		return cmp.Or(e.linkCover, onCarriedLink)
+	}
+	return e.linkCover
 }
 
 // isOffline reports whether the node has no way out that a program's could be compared with.
@@ -104,7 +113,7 @@ func (f footing) addresses() (ips []netip.Addr) {
 
 // goesOutPlainly reports whether the node has a way out that is no tunnel.
 func (f footing) goesOutPlainly() bool {
-	return slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() && e.cover == "" })
+	return slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() && e.cover() == "" })
 }
 
 // mayShowHome reports whether a source's records could have an address that the node's cover leaves out.
@@ -133,13 +142,13 @@ func (f footing) weigh(s source, sys system) (found evidence) {
 		}
 		found.doubts = withAll(found.doubts, doubts...)
 		switch {
-		case isBoundToVPN, has(doubts, routed) && e.cover != inVPN:
+		case isBoundToVPN, has(doubts, routed) && e.cover() != inVPN:
 			found.own = inVPN
-		case has(doubts, selective) && e.cover != inVPN:
+		case has(doubts, selective) && e.cover() != inVPN:
 			found.own = cmp.Or(found.own, amongMarks)
 		}
 		if found.shared != inVPN && !slices.ContainsFunc(doubts, doubt.isShown) {
-			found.shared = cmp.Or(e.cover, found.shared)
+			found.shared = cmp.Or(e.cover(), found.shared)
 		}
 	}
 	if found.shared != "" && f.mayShowHome(s) {
@@ -164,7 +173,7 @@ func (f footing) doubtsAt(e exit, s source, sys system, marksShow bool) (doubts 
 	if s.isBlind() {
 		return []doubt{{Kind: s.Unseen}}, false
 	}
-	if f.selective && e.cover != inVPN {
+	if f.selective && e.cover() != inVPN {
 		doubts = []doubt{{Kind: selective}}
 	}
 	groups := slices.DeleteFunc(slices.Clone(s.Bound), func(g []binding) bool { return g[0].IP.Is6() != e.public.Is6() })
@@ -180,7 +189,7 @@ func (f footing) doubtsAt(e exit, s source, sys system, marksShow bool) (doubts 
 			continue
 		}
 		d := f.doubtOfGroup(e, group, s, sys)
-		if d.Kind == "" && e.cover != "" && f.mayLeaveOut(e, s, sys, marksShow) {
+		if d.Kind == "" && e.cover() != "" && f.mayLeaveOut(e, s, sys, marksShow) {
 			d = doubt{selective, e.link}
 		}
 		// A script that listens nowhere has no sockets that could fall back to the home's line.

@@ -62,14 +62,12 @@ func (f footing) runs(s source) bool {
 // namesake has been sighted, so each then has a source of its own.
 func (s *state) idFor(from source) string {
 	id := from.id()
-	hasNamesake := slices.ContainsFunc(s.Sightings, func(seen sighting) bool {
-		return seen.Program == from.Program && !seen.isOf(from)
-	})
-	hasHidden := slices.ContainsFunc(s.Sightings, func(seen sighting) bool { return seen.isOf(from) && seen.Cover == inVPN })
-	if first, known := s.Sources[id]; !known || first.Run == from.Run || hasHidden {
+	if first, known := s.Sources[id]; !known || first.Run == from.Run {
 		return id
 	}
-	if hasNamesake {
+	isNamesakes := func(seen sighting) bool { return seen.Program == from.Program && !seen.isOf(from) }
+	isOwn := func(seen sighting) bool { return seen.isOf(from) && seen.Cover == inVPN }
+	if slices.ContainsFunc(s.Sightings, isNamesakes) && !slices.ContainsFunc(s.Sightings, isOwn) {
 		return fmt.Sprint(id, "-", from.Run)
 	}
 	return id

@@ -35,7 +35,7 @@ func prefixesOf(ips []netip.Addr) (prefixes []netip.Prefix) {
 // carried returns the first exit that is on a carried link, or a zero one.
 func (f footing) carried() exit {
 	for _, e := range f.exits {
-		if e.cover == onCarriedLink {
+		if e.cover() == onCarriedLink {
 			return e
 		}
 	}
@@ -50,7 +50,7 @@ func (r *Rule) settlePlaces() (changed bool) {
 			continue
 		}
 		// A VPN outlives its carrier for a while, and then looks like a line. But no peer answers through it.
-		looksLikeLine := e.cover == "" && !r.footing.links.haveLineBeside(e.link)
+		looksLikeLine := e.cover() == "" && !r.footing.links.haveLineBeside(e.link)
 		if looksLikeLine {
 			r.recheck()
 		}

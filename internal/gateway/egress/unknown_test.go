@@ -158,3 +158,16 @@ func TestTheWordForAnOpenClientIsNotForTheNamesakeThatHidesBesideIt(t *testing.T
 		m.expect(m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000)), at(home))
 	})
 }
+
+func TestAMachineWithAPublicAddressIsInAVPNUnlessPeersShowThatItIsNot(t *testing.T) {
+	for peersAnswer, want := range map[bool]string{true: at(home), false: undecided} {
+		story(t, func(m *machine) {
+			m.locked(func() { m.all[0].ips = []netip.Addr{ip(home)} })
+			id := m.hold(m.callFrom(lo, "0.0.0.0"))
+			m.change(func() { m.way = "tun0" })
+			m.change(func() { m.confirmed = peersAnswer })
+			m.goOut("eth0", home)
+			m.expect(id, want)
+		})
+	}
+}
