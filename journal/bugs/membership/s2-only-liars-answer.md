@@ -13,3 +13,5 @@ Wanting an answer from each would be safer. With 5% of pairs blocked it would st
 **Cost.** A node whose `--bootstrap` names a peer that left long ago does not work until it has a link, or that peer is left out. Among several zones that goes for any silent one.
 
 **Tests.** `TestANewcomerWithoutACountWaitsForItsOneHonestBootstrapPeer`, `TestANewcomerWithoutACountWorksThoughAListedBootstrapPeerIsBlockedFromIt`, and the script `checked/known-newcomer-reaches-only-liars`. `TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer` is expected to fail.
+
+**What is left.** A dead bootstrap peer that liars list sends a newcomer the same datagrams as a blocked one that honest members list. Three signs of life were weighed, and none was built. A renewed announcement takes up to 20 minutes. A heartbeat from after the start takes up to one period, for a third of the newcomers with eight peers, by calculation. Any fresh heartbeat is quick, but still passes a peer that died in the last minute. A request that has a member fetch a signed nonce from the silent peer would close the gap. It adds to the protocol, and a bootstrap peer that has just died would then stop a newcomer as one that left long ago does.
