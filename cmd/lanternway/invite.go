@@ -18,8 +18,9 @@ func inviteCommand() *cobra.Command {
 
 It holds the network file, and the addresses of some members that have just
 answered, this node among them if strangers can reach it. If none answers, it
-has those through which this node joined. It holds no secret, and works for as
-long as one of those members or a bootstrap peer is up.`,
+has some that this node remembers. It holds no secret. It works for as long as
+this node or a bootstrap peer answers. Without them it needs one of those
+members, and a network that still has most of its present size.`,
 		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	c := newClient(cmd)
