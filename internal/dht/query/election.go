@@ -58,11 +58,12 @@ func (t *tally) ranked(now time.Time) []*owner {
 	var owners []*owner
 	voters := t.voters()
 	turnout, narrow := t.turnout()
+	rivalVotes := t.rivalVotes(t.pages())
 	for _, o := range t.owners {
 		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
 		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || o.live(now) || t.page.After > 0 && !o.best.IsZero()) {
 			if owners = append(owners, o); t.page.After == 0 {
-				o.standing, o.priority = elect(o, turnout, t.rivalVotes(turnout), t.page)
+				o.standing, o.priority = elect(o, turnout, rivalVotes, t.page)
 				if narrow && o.standing == rare && slices.Contains(o.places, 1) {
 					// Those who abstain may be honest and new, and this the last holder's first owner.
 					o.standing = backed
@@ -98,19 +99,24 @@ func (w *witness) keepsVoteFor(o *owner, heeded func(*witness) bool) bool {
 // narrow says that no owner would have had a majority of them all.
 func (t *tally) turnout() (turnout int, narrow bool) {
 	voters, most := t.voters(), 0
-	for _, w := range t.witnesses {
-		if w.votes && w.onPage > 0 {
-			turnout++
-		}
-	}
 	for _, o := range t.owners {
 		most = max(most, len(o.places))
 	}
-	turnout = max(turnout, min(voters, 2*fewestHonest-1))
+	turnout = max(t.pages(), min(voters, 2*fewestHonest-1))
 	if 2*most <= turnout {
 		return voters, false
 	}
 	return turnout, 2*most <= voters
+}
+
+// pages counts the voters who do not abstain.
+func (t *tally) pages() (n int) {
+	for _, w := range t.witnesses {
+		if w.votes && w.onPage > 0 {
+			n++
+		}
+	}
+	return n
 }
 
 // elect returns an owner's standing, and its priority there. The lowest comes first.
@@ -146,8 +152,9 @@ func elect(o *owner, voters, rivalVotes int, page wire.Page) (standing, float64)
 	return rare, priority
 }
 
-// rivalVotes returns how many voters it takes to make a rivalSenior. That is two fifths, or one fifth if the silent
-// could have made up the rest. Liars may then take the lottery's places, which costs less than to lose the seniors.
+// rivalVotes returns how many voters it takes to make a rivalSenior. That is two fifths of those with a page, or one
+// fifth if the silent could have made up the rest. Liars may then take the lottery's places, which costs less than to
+// lose the seniors.
 //
 // Voters beyond a home's usual number may have been placed there, so they raise it only once it is a mere third.
 func (t *tally) rivalVotes(voters int) int {

@@ -115,3 +115,16 @@ func TestWithholdersDoNotHandTheLotteryToAFewReplayers(t *testing.T) {
 		t.Errorf("the replayers have %d places (%v)", among(a.Records, replayed), a.Err)
 	}
 }
+
+func TestWithholdersDoNotCostSeniorsTheirPlacesWhereFewHonestMembersAreHeard(t *testing.T) {
+	const honest, replayers = 4, 5
+	s := newScene(24)
+	real, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes[:honest], real...)
+	replayed, _ := s.versions(wire.MaxLimit)
+	s.hold(s.nodes[honest:honest+replayers], slices.Concat(replayed[:wire.MaxLimit/2], real[wire.MaxLimit/2:])...)
+	a, _ := s.read(Query{})
+	if seniors := real[:wire.MaxLimit/2]; among(seniors, a.Records) < len(seniors) {
+		t.Errorf("%d seniors have a place (%v)", among(seniors, a.Records), a.Err)
+	}
+}
