@@ -128,11 +128,42 @@ func (t *Table) TakeTurns(ball keyspace.Ball, entries []membership.Entry) []memb
 	return entries
 }
 
+// thinSubnets leaves out those who exceed the subnet limit, and keeps the order of the rest. The peer itself is the
+// last to go, and those who have missed the most requests are the first, or the dead could hide a survivor.
+func (t *Table) thinSubnets(entries []membership.Entry, families rpc.Families) []membership.Entry {
+	excess := func(entries []membership.Entry) (over []keyspace.Point) {
+		var subnets network.SubnetCount
+		for _, e := range entries {
+			addr := families.Pick(t.members.Addrs(e))
+			if addr.IsValid() && !subnets.Admit(addr, t.env.Rules.SubnetLimit) {
+				over = append(over, e.Position)
+			}
+		}
+		return over
+	}
+	// Only a part of a crowd is named in any case.
+	if t.env.Rules.SubnetLimit == 0 || len(entries) > CrowdCount || excess(entries) == nil {
+		return entries
+	}
+	misses := func(e membership.Entry) int {
+		if e.Position == t.env.Self.Position {
+			return -1
+		}
+		missed, _ := t.Misses(e.Position)
+		return missed
+	}
+	byMisses := func(a, b membership.Entry) int { return misses(a) - misses(b) }
+	sorted := slices.Clone(entries)
+	slices.SortStableFunc(sorted, byMisses)
+	over := excess(sorted)
+	return slices.DeleteFunc(entries, func(e membership.Entry) bool { return slices.Contains(over, e.Position) })
+}
+
 // name returns contacts for the first n entries that the asker can use, within the subnet limit.
 func (t *Table) name(entries []membership.Entry, families rpc.Families, n int) []wire.Contact {
 	var subnets network.SubnetCount
 	contacts := make([]wire.Contact, 0, min(n, len(entries)))
-	for _, e := range entries {
+	for _, e := range t.thinSubnets(entries, families) {
 		if len(contacts) == n {
 			break
 		}
