@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -107,18 +108,32 @@ func TestAReaderWhoStaysAtHomeStillHearsTheListersWhoNamedCaches(t *testing.T) {
 	}
 }
 
-func TestAFewListersWhoNameCachesOfAQuietKeyAddLittleTime(t *testing.T) {
+// longestPastShortcuts returns the longest that so many listers can make a lookup, by naming caches of a quiet key.
+func longestPastShortcuts(t *testing.T, liars int) (longest time.Duration) {
 	for lag := time.Duration(0); lag < 2*patience; lag += 10 * time.Millisecond {
 		s := newScene()
-		for _, liar := range s.listers[:severalShortcuts-1] {
+		for _, liar := range s.listers[:liars] {
 			liar.Serve, liar.Lag = rpctest.Always(listOf(rpctest.Contacts(s.Scatter(ownNames, home)))), lag
 			leadTo(otherGroup, liar)
 		}
 		r := s.lookUnlessHot()
-		if !r.settled || r.took > usualLength+patience/5 {
-			t.Errorf("with a lag of %v, settled is %t after %v", lag, r.settled, r.took)
+		if !r.settled {
+			t.Errorf("with a lag of %v, it was not settled", lag)
 		}
+		longest = max(longest, r.took)
 	}
+	return longest
+}
+
+func TestAFewListersWhoNameCachesOfAQuietKeyAddLittleTime(t *testing.T) {
+	if took := longestPastShortcuts(t, severalShortcuts-1); took > usualLength+patience/5 {
+		t.Errorf("it took up to %v", took)
+	}
+}
+
+func TestSeveralListersWhoNameCachesOfAQuietKeyAddLittleTime(t *testing.T) {
+	slow := longestPastShortcuts(t, severalShortcuts) > usualLength+patience/5
+	knownbug.Shows(t, "late-shortcuts", slow, "four listers lengthened the lookup")
 }
 
 // The reader is without its list as the group's lookup begins, and has one again before the last lister replies.
