@@ -17,8 +17,8 @@ import (
 // MaxWatches is how many keys a node can watch at a time. Any further watch fails with [ErrBusy].
 const MaxWatches = watching.MaxWatches
 
-// A watch whose lookup has failed tries again after firstRetry, and then twice as long each time up to lastRetry.
-const firstRetry, lastRetry = 250 * time.Millisecond, 30 * time.Second
+// busyRetry is the longest that a watch waits after the node has refused its lookup.
+const busyRetry = 30 * time.Second
 
 // Watch yields the first page of key's providers, and then again whenever a record on it is added, changed or ended.
 // Each page is the answer of an ordinary lookup, and has no Records if nobody provides key. A change usually shows
@@ -91,10 +91,10 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 	for warned := false; ctx.Err() == nil; {
 		reblocked := w.reblocked.next()
 		page, err := w.look(ctx, hints)
-		if errors.Is(err, ErrBusy) && retry == lastRetry {
-			err = fmt.Errorf("%w: %w", ErrTimedOut, err)
+		retry = watching.Retry(retry)
+		if errors.Is(err, ErrBusy) && retry > busyRetry {
+			retry, err = busyRetry, fmt.Errorf("%w: %w", ErrTimedOut, err)
 		}
-		retry = min(max(2*retry, firstRetry), lastRetry)
 		var refused refusedWatch
 		switch {
 		case errors.As(err, &refused), ctx.Err() != nil:

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -195,7 +194,33 @@ func TestWatchesCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
 
 func TestWatchesOfKeysWithoutRecordsCostUnderAKilobyteASecondWhileMostMembersAreOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "W5", costOfWatchesInAnOutage(t, false) > 1000, "they cost more")
+	if cost := costOfWatchesInAnOutage(t, false); cost > 1000 {
+		t.Errorf("they cost %.0f bytes a second", cost)
+	}
+}
+
+func TestAllWatchesComeOutOfDoubtSoonAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 24)
+	for i := range 50 {
+		w.nodes[4].save(provide(i))
+	}
+	w.cut(func(a, b *node) bool { return slices.Index(w.nodes, a) < 9 && slices.Index(w.nodes, b) >= 9 })
+	w.run(time.Minute)
+	var followers []*follower
+	for i := range 100 {
+		followers = append(followers, w.nodes[3].follow(content(i)))
+	}
+	inDoubt := func() int {
+		return len(slices.DeleteFunc(slices.Clone(followers), func(f *follower) bool { return !f.inDoubt }))
+	}
+	if w.run(3 * time.Minute); inDoubt() < len(followers) {
+		t.Fatalf("only %d have a cursor or an error during the outage", inDoubt())
+	}
+	w.tap = nil
+	if w.run(150 * time.Second); inDoubt() > 0 {
+		t.Errorf("%d still have a cursor or an error", inDoubt())
+	}
 }
 
 // costOfWatchesInAnOutage returns the bytes a second that 100 of them take.

@@ -23,6 +23,10 @@ type follower struct {
 	// hints counts those that have been acted on.
 	hints, lookups int
 	page           []record.Record
+	inDoubt        bool
+	// After a time-out it looks again at retryAt, as a node's watches do.
+	retry   time.Duration
+	retryAt time.Time
 }
 
 func (n *node) follow(key record.Key) *follower {
@@ -36,10 +40,14 @@ func (f *follower) poll() {
 	if results := f.results[f.lookup]; len(results) > 0 {
 		f.page, f.lookup = results[0].Records, 0
 		if errors.Is(results[0].Err, ErrTimedOut) {
-			f.hints = -1
+			f.retry = watching.Retry(f.retry)
+		} else {
+			f.retry = 0
 		}
+		f.retryAt, f.inDoubt = f.w.now.Add(f.retry), f.retry > 0 || results[0].Next.After > 0
 	}
-	if f.lookup == 0 && f.hints < len(f.results[f.watch]) {
+	retries := f.retry > 0 && !f.w.now.Before(f.retryAt)
+	if f.lookup == 0 && (retries || f.hints < len(f.results[f.watch])) {
 		f.hints, f.lookups = len(f.results[f.watch]), f.lookups+1
 		f.lookup = f.Lookup(f.clock(), Query{Key: f.key, Watched: true})
 		f.drain()

@@ -245,6 +245,22 @@ func TestAReaderWhoHasSeenAnUpdateIsNotLeftWithoutIt(t *testing.T) {
 	}
 }
 
+func TestAWatchThatHasHadANoticeReadsFromTheHolders(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	older, newer := s.provide(1)
+	s.store = s.fill(storage.NewStore(1<<20), older...)
+	s.crowd(200, 3*time.Second)
+	s.fill(s.store, newer...)
+	job, reader := new(rpc.Job), *s.peers[size-1].reader
+	reader.Advice = func(keyspace.Point) wire.Advice { return wire.Advice{Open: query.MinGroups} }
+	var a query.Answer
+	reader.Read(job, query.Query{Key: key, Noticed: true}, nil, func(answer query.Answer) { a = answer })
+	if s.Until(time.Minute, func() bool { return job.Over }); !slices.Equal(a.Records, newer) {
+		t.Errorf("it has not got the change (%v)", a.Err)
+	}
+}
+
 // Otherwise whoever makes a key hot for its few honest holders would have the Sybils heard alone.
 func TestAMinorityThatDeclinesIsAskedAgain(t *testing.T) {
 	t.Parallel()

@@ -142,7 +142,8 @@ func (g *Reading) begin() {
 // mayDivert is false for a cache's own reading, whose age would otherwise have no bound.
 func (g *Reading) mayDivert() bool {
 	size := g.Finder.Directory.Size()
-	return g.Advice != nil && !g.tally.fill && g.detour.groups == 0 && (size == 0 || MostGroups(size) > 0)
+	fromHolders := g.tally.fill || g.query.Noticed
+	return g.Advice != nil && !fromHolders && g.detour.groups == 0 && (size == 0 || MostGroups(size) > 0)
 }
 
 // divert picks a group at random, and asks it as soon as it is open.

@@ -23,8 +23,8 @@ type page struct {
 	upTo uint64
 	// expires is when the first of its records does, or an offer in one of them.
 	expires time.Time
-	// failed says that the lookup did not settle, so nothing is known.
-	failed bool
+	// failed says that the lookup did not settle, so nothing is known, and unsure that it heard too few holders.
+	failed, unsure bool
 	// unprovable says that no holder's word can confirm the page, so it is polled too.
 	unprovable bool
 }
@@ -34,7 +34,7 @@ func pageOf(from query.Cursor, round int, a query.Answer, now time.Time) *page {
 		Page:  wire.Page{Limit: wire.MaxLimit, Salt: from.Salt, After: from.After},
 		round: round, upTo: math.MaxUint64,
 		failed:     a.Err != nil && !errors.Is(a.Err, query.ErrNotFound),
-		unprovable: a.Attacked || a.Unsure,
+		unprovable: a.Attacked, unsure: a.Unsure,
 	}
 	for _, r := range a.Records {
 		p.live = append(p.live, r.Version())

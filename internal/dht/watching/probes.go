@@ -88,6 +88,9 @@ func (ws *Watcher) probeInTurn() {
 // probe checks the pages that are shown. A caller who has been told to look, and has yet to, needs no reminder.
 func (w *watch) probe() {
 	w.forgetUnread()
+	if w.isInDoubt() && w.mayPoll() && w.retryDoubted() {
+		w.chargePoll()
+	}
 	for _, p := range slices.Clone(w.pages) {
 		w.check(p, draws, unknown)
 	}
@@ -96,9 +99,7 @@ func (w *watch) probe() {
 // check has the callers look again unless one of so many draws confirms p. worst is the verdict of those before.
 func (w *watch) check(p *page, left int, worst verdict) {
 	switch {
-	case !w.isShown(p) || !slices.Contains(w.pages, p):
-	case p.failed:
-		w.tellCallers()
+	case !w.isShown(p) || !slices.Contains(w.pages, p) || p.failed:
 	case left == 0 && w.spent[worst]:
 		w.poll(p)
 	case left == 0:
@@ -121,11 +122,16 @@ func (w *watch) check(p *page, left int, worst verdict) {
 }
 
 func (w *watch) poll(p *page) {
-	if w.isShown(p) && w.whole.Owed(w.env.Now()) < probeGap/4 { // The probe itself has just been charged.
-		w.whole.Spend(w.env.Now(), pollCost*time.Second/wholeBudget)
+	if w.isShown(p) && w.mayPoll() {
+		w.chargePoll()
 		w.tellCallers()
 	}
 }
+
+// mayPoll allows for a probe that has just been charged.
+func (ws *Watcher) mayPoll() bool { return ws.whole.Owed(ws.env.Now()) < probeGap/4 }
+
+func (ws *Watcher) chargePoll() { ws.whole.Spend(ws.env.Now(), pollCost*time.Second/wholeBudget) }
 
 // draw takes holders from our own list, or else has one lister draw them. It calls drawn once, perhaps with none.
 // few says that most are silent, so these may be only those on our side of a partition.

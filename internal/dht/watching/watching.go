@@ -43,6 +43,8 @@ type Watcher struct {
 	byID  map[uint32]*watch
 	// unprobed are the watches whose probes are due, and wait for the budget.
 	unprobed []*watch
+	// doubted are those whose last lookup has left them in doubt, in the order of those lookups.
+	doubted []*watch
 	// budget is spent by probes, and whole by polls too.
 	budget, whole timer.Bucket
 	nextTurn      timer.Timer
@@ -62,6 +64,8 @@ type watch struct {
 	round int
 	// reconciling says that this round began because the callers had been given different pages.
 	reconciling bool
+	// noticed says that a notice has come since the last lookup began.
+	noticed bool
 	// pages has the last outcome for each cursor.
 	pages []*page
 	// expiry tells the callers that a record on a page has expired.
@@ -78,7 +82,7 @@ func NewWatcher(e *env.Env, ep *rpc.Endpoint, members *membership.Members, table
 }
 
 // Watch calls hint whenever key should be looked up again, until stop is called. The caller makes the first lookup
-// unasked, and tries again if one fails.
+// unasked, and tries again as [Retry] says if one fails.
 func (ws *Watcher) Watch(key record.Key, hint func()) (stop func(), err error) {
 	w := ws.byKey[key]
 	if w == nil {
@@ -113,6 +117,7 @@ func (w *watch) end() {
 	delete(w.byKey, w.key)
 	delete(w.byID, w.id)
 	w.unprobed = slices.DeleteFunc(w.unprobed, func(other *watch) bool { return other == w })
+	w.leaveDoubted()
 	w.env.Stop(&w.due)
 	w.env.Stop(&w.expiry)
 	w.env.Stop(&w.probeDue)
@@ -128,6 +133,7 @@ func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	}
 	if q.From.After == 0 {
 		q.From.Salt = w.salt
+		q.Noticed, w.noticed = w.noticed, false // Holders send few notices, and pace them.
 		w.putHintsToTest()
 	}
 	q.Token = w.tokenFor
@@ -186,6 +192,7 @@ func (w *watch) looked(p *page) {
 	w.schedule()
 	w.awaitExpiry()
 	w.startProbes()
+	w.noteDoubt()
 	if w.isShown(last) && len(w.callers) > 1 {
 		w.reconcile(last, p, foretold)
 	}
@@ -244,6 +251,7 @@ func (w *watch) tokenFor(holder keyspace.Point) uint64 {
 // Noticed takes a notice that has reached this peer.
 func (ws *Watcher) Noticed(m *wire.Notice) {
 	if w := ws.byID[uint32(m.Token>>32)]; w != nil && w.tokenFor(m.Holder) == m.Token && !w.isOld(m.Version) {
+		w.noticed = true
 		w.takeHint(m.Holder, m.Version)
 	}
 }
