@@ -35,6 +35,8 @@ type Status struct {
 	Silent, Listed int
 	// Unheard is for how long no other peer has answered.
 	Unheard time.Duration
+	// Unanswered is the part of that in which the node has asked for a sign of life, as it does while Status is called.
+	Unanswered time.Duration
 	// Held counts the live records held for others. HeldBytes also has those
 	// that are over, and are kept to contradict older versions.
 	Held, HeldBytes int
@@ -135,7 +137,8 @@ func (n *Node) Status() Status {
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap.get(), BehindRouters: behindRouters, ClockDoubted: s.ClockDoubted,
-		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
+		Unanswered: n.driver.AskedInVain(),
+		Unsent:     n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
 	}
 	for purpose, sent := range s.Sent {
 		status.Sent[wire.Purpose(purpose).String()] = Traffic(sent)

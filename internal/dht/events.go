@@ -320,6 +320,8 @@ type watch struct {
 	heard, visited time.Time
 	// answerers are the last peers who have replied.
 	answerers [3]keyspace.Point
+	// firstFelt and lastFelt are when AskedInVain has asked them, since that reply.
+	firstFelt, lastFelt time.Time
 	// rechecks is run up by pinging silent members.
 	rechecks timer.Bucket
 	// pulse is never far off, since a pause shows only in a timer that is late.
@@ -353,9 +355,12 @@ func (p *Peer) deaf() bool {
 // keepInTouch asks those who last answered, when no reply has come for a while. Where few members are left, routine requests can all go
 // to the dead for so long that the peer would take itself to have been away, and the last holder would stop serving until it had caught up.
 func (p *Peer) keepInTouch() {
-	if away := p.env.Since(p.watch.heard); away < offlineAfter/3 || away > offlineAfter {
-		return
+	if away := p.env.Since(p.watch.heard); away >= offlineAfter/3 && away <= offlineAfter {
+		p.askAnswerers()
 	}
+}
+
+func (p *Peer) askAnswerers() {
 	self := keyspace.Range{First: p.env.Self.Position, Last: p.env.Self.Position}
 	for _, position := range p.watch.answerers {
 		// A Ping would look like a poll, and Sybils who play at being slow hold those back.

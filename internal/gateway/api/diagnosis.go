@@ -40,6 +40,8 @@ const (
 	settling = 30 * time.Second
 	// hush is a silence that means something, since an idle node asks for a sign of life after 15 seconds at most.
 	hush = 18 * time.Second
+	// inVain is as telling if it has been asking all along.
+	inVain = 3 * time.Second
 	// listing is how long it is given to list the members of its zone, once peers answer.
 	listing = 10 * time.Minute
 	// farOff is the error in a clock that is worth a warning.
@@ -267,8 +269,8 @@ func mostlySilent(p patient) *Finding {
 	switch {
 	case p.Role == lanternway.Joining || p.cutOff():
 		return nil
-	case p.Unheard > hush && p.KnowsOthers:
-		detail = fmt.Sprintf("None has answered for over %.0f seconds.", hush.Seconds())
+	case (p.Unheard > hush || p.Unanswered > inVain) && p.KnowsOthers:
+		detail = "None has answered in the last few seconds."
 	case 2*p.Silent <= p.Listed:
 		return nil
 	}

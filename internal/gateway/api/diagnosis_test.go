@@ -66,6 +66,7 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers clock", "because of its clock", func(p *patient) { p.Role, p.ClockAhead = lanternway.Joining, -time.Hour }},
 		{"serving silent few-peers", "to start their nodes", func(p *patient) { p.Contacts, p.NetworkSize, p.Silent, p.Listed = 2, 3, 12, 15 }},
 		{"serving silent", "None has answered", func(p *patient) { p.Unheard, p.KnowsOthers = 20*time.Second, true }},
+		{"serving silent", "None has answered", func(p *patient) { p.Unanswered, p.KnowsOthers = 4*time.Second, true }},
 		{"serving few-peers", "knows of 7", func(p *patient) { p.Contacts, p.NetworkSize, p.Unsaved = 6, 7, 100 }},
 		{"unreachable few-peers", "knows of 7", func(p *patient) { p.Role, p.Contacts, p.NetworkSize = lanternway.Client, 7, 7 }},
 		{"unreachable few-peers", "reachable Lookups work.", func(p *patient) { p.Role, p.Contacts, p.NetworkSize = lanternway.Client, 1, 1 }},
