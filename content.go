@@ -195,6 +195,10 @@ func parseMagnet(link string) (c Content, err error) {
 	if first, second, twice := strings.Cut(link, "<magnet:"); twice && strings.TrimSpace(first)+">" == second {
 		link = strings.TrimSpace(first)
 	}
+	// A list may repeat a link's own hash after it.
+	if i := strings.LastIndexByte(link, ' '); i > 0 && len(link)-i > 40 && strings.Contains(link[:i], "btih:"+link[i+1:]) {
+		link = strings.TrimSpace(link[:i])
+	}
 	if secondLink.MatchString(link) {
 		return c, errors.New("that is a list of several links or hashes; give them one at a time")
 	}

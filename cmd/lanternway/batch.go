@@ -50,7 +50,11 @@ type batch struct {
 func (b *batch) await(ctx context.Context) error {
 	b.least, b.advanced = math.MaxInt, time.Now()
 	for next := time.Now(); b.left > 0; {
-		b.showProgress(b.saved+max(b.left-b.queued, 0), float64(b.secondsLeft))
+		saved := b.saved
+		if saved > 0 && b.setback == "" { // Otherwise what has left the node's queue need not be saved.
+			saved += max(b.left-b.queued, 0)
+		}
+		b.showProgress(saved, float64(b.secondsLeft))
 		time.Sleep(tick)
 		began := time.Now()
 		thorough := b.queued == 0 || began.After(next) || time.Since(b.advanced) > maxStall
@@ -191,6 +195,8 @@ func (b *batch) take(items []item, progress api.Progress) waitlist {
 			err = notSaved(it.what + ": another call has changed what the node says about it")
 		case p.Saved:
 			err = b.report(outcome{item: it}, p, "", p.Attacked)
+		case progress.Queued == 0 && hasRunOut(p):
+			err = notSaved(it.what + ": its lifetime ended before it was seen to be saved")
 		case p.Findable && b.givingUp:
 			b.bar.clear()
 			b.reportUnsaved(outcome{item: it})
@@ -208,6 +214,13 @@ func (b *batch) take(items []item, progress api.Progress) waitlist {
 		b.left, b.advanced = b.left-1, time.Now()
 	}
 	return waitlistOf(rest)
+}
+
+// hasRunOut reports whether p is an offer for once that has ended without any failure.
+func hasRunOut(p api.Publication) bool {
+	forOnce := !p.Renew && !p.Withdrawn
+	expired := !p.Expires.IsZero() && p.Expires.Before(time.Now())
+	return forOnce && expired && p.Error == ""
 }
 
 func notSaved(why string) error {

@@ -118,6 +118,11 @@ func getPointerCommand() *cobra.Command {
 			return err
 		}
 		p, err := c.FindPointer(cmd.Context(), owner, label)
+		// Invisible characters at the end mostly come of pasting, but may be the label's own, as in some flags.
+		_, asGiven, _ := strings.Cut(strings.TrimSpace(args[0]), "/")
+		if errors.Is(err, lanternway.ErrNotFound) && asGiven != label && usertext.Unwrap(asGiven) == label {
+			p, err = c.FindPointer(cmd.Context(), owner, asGiven)
+		}
 		if p.Attacked {
 			warnOfAttack("the pointer")
 		}

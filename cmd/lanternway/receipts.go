@@ -37,9 +37,16 @@ func openReceiptLog(path string, log *slog.Logger) (*receiptLog, error) {
 func (l *receiptLog) write(file *os.File, log *slog.Logger) {
 	defer close(l.written)
 	defer file.Close()
-	lines, warned := json.NewEncoder(file), false
+	// After a failed write, lineBreak ends whatever part of its line the disk has taken.
+	lineBreak, warned := "", false
 	for proof := <-l.queue; proof != nil; proof = <-l.queue {
-		err := lines.Encode(proof)
+		line, _ := json.Marshal(proof) // A Proof always has a form in JSON.
+		n, err := fmt.Fprintf(file, "%s%s\n", lineBreak, line)
+		if err == nil {
+			lineBreak = ""
+		} else if n > 0 {
+			lineBreak = "\n"
+		}
 		incomplete := err != nil || l.dropped.Load() > 0
 		if incomplete && !warned {
 			log.Warn("some receipts could not be written; the records are saved all the same", "file", file.Name())

@@ -19,7 +19,7 @@ import (
 // Documents are read as they come, so one may be of any length.
 
 // containers are the fields that hold the list in the answers of this node, Transmission and qBittorrent.
-var containers = []string{"publications", "arguments", "result", "torrents"}
+var containers = []string{"publications", "arguments", "torrents"}
 
 // maxDepth is far deeper than any program puts its list.
 const maxDepth = 32
@@ -40,12 +40,28 @@ func goesOn(line string, rest *bufio.Reader) bool {
 	if !errors.Is(err, io.ErrUnexpectedEOF) {
 		return false
 	}
-	next, _ := rest.Peek(1)
+	if json.Valid([]byte(line + `"]`)) {
+		return false // It ends within a string, which cannot have a line break.
+	}
+	next := firstAfterBlankLines(rest)
 	if !strings.HasPrefix(line, "{") || string(next) != "{" {
 		return len(next) > 0
 	}
 	line = strings.TrimSpace(line)
 	return strings.ContainsAny(line[len(line)-1:], "[,:") && !startsWithDocument(rest)
+}
+
+// firstAfterBlankLines returns the next byte that is no line break, or nothing at the end.
+func firstAfterBlankLines(r *bufio.Reader) []byte {
+	for n := 1; ; n++ {
+		ahead, err := r.Peek(n)
+		if err != nil {
+			return nil
+		}
+		if last := ahead[n-1]; (last != '\n' && last != '\r') || n == r.Size() {
+			return ahead[n-1:]
+		}
+	}
 }
 
 // startsWithDocument tells an object that stands alone from one within another, by what comes after it.
@@ -162,7 +178,7 @@ func (j *jsonList) valueIfAny(emit func(Entry), depth int) bool {
 
 // object reads the rest of one. Its own keys wait for its end, since any field may say that they are private.
 func (j *jsonList) object(emit func(Entry), depth int) {
-	var own []Entry
+	var own, result []Entry
 	var about remarks
 	found, keep := false, func(e Entry) { own = append(own, e) }
 	for j.more() {
@@ -171,13 +187,12 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 		case notAKey == nil: // as from ipfs pin ls
 			emit(j.remarks().on(Entry{Content: c}))
 			found = true
+		case field == "result":
+			found = j.container(j.next(), func(e Entry) { result = append(result, e) }, depth) || found
 		case slices.Contains(containers, field):
-			before := len(own)
-			holds := j.container(j.next(), keep, depth)
-			if field == "result" && len(own) == before+1 && errors.Is(own[before].Err, errNoField) {
-				own, holds = own[:before], false // It is some other result.
-			}
-			found = found || holds
+			found = j.container(j.next(), keep, depth) || found
+		case field == "info": // as in a torrent's file
+			about.private = j.remarks().private || about.private
 		case keyHeading.MatchString(field):
 			found = j.valueIfAny(keep, depth) || found
 		case field == "instance": // A problem of this node's has the key only in its path.
@@ -191,6 +206,9 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 	j.next()
 	if !found {
 		emit(Entry{Err: errNoField})
+	}
+	if len(own) == 0 {
+		own = result // Beside a key it is some other result than Transmission's.
 	}
 	for _, e := range own {
 		emit(about.on(e))

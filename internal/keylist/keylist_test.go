@@ -121,6 +121,11 @@ var lists = map[string]string{
 	"hash,name,private,tags\nONE,Paris, Texas,no,":                            "ONE",
 	"hash,private\nONE,f\nTWO,0.0":                                            "ONE | TWO",
 
+	`{"hash":"ONE","info":{"name":"a","private":1}}`: "private ONE",
+	`{"hash":"ONE","result":["ok"]}`:                 "ONE",
+	`{"result":{"hash":"TWO"},"hash":"ONE"}`:         "ONE",
+	"magnet:?xt=urn:btih:HASH&dn=a HASH":             "HASH a",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 
@@ -151,33 +156,34 @@ func TestAListIsReadAsProgramsPrintItAndEditorsSaveIt(t *testing.T) {
 
 func TestALineThatCouldMeanTwoThingsIsAnErrorThatNamesTheCause(t *testing.T) {
 	for list, cause := range map[string]string{
-		"ONE\r\nnonsense\r\n":                                     "line 2: ",
-		"Name,Torrent Hash,Private\na,ONE,yes":                    "| private ",
-		"link,private\nmagnet:?xt=urn:btih:HASH&dn=a,yes":         "| private ",
-		"Our films\nONE\n":                                        "line 1: ",
-		"HASH0\nhash,name\nONE,a\n":                               "line 1: ",
-		"name,hash\nTotal Recall,\n":                              "line 2: ",
-		"name,hash\nTotal,7.69E+63\n":                             "line 2: ",
-		"my key.txt\n":                                            "not 64 or 40",
-		"the hash is below\n":                                     "not 64 or 40",
-		"a,ONE,TWO\n":                                             "several hashes",
-		"d41d8cd98f00b204e9800998ecf8427e  ONE":                   "32 digits",
-		"d41d8cd98f00b204e9800998ecf8427e,ONE":                    "32 digits",
-		"BLAKE2b-256 (a) = ONE":                                   "BLAKE2b-256",
-		"SHA256   HASH...   C:\\a":                                "shortened",
-		"hash,name\n7.69E+63,ONE":                                 "not 64 or 40",
-		"hash,name\nONE,\"a\nTWO,b\n":                             "not closed",
-		"HASH 0123456789abcdef01234567":                           "cut in two",
-		"a,magnet:?xt=urn:btih:HASH&dn=b,c&xt=urn:btmh:1220ONE":   "cut in two",
-		`{"torrents":[["hashString","isPrivate"],["HASH",true]]}`: "a table of lists",
-		";ONE;one\nA;TWO;two":                                     "may be a comment",
-		`["ONE",` + strings.Repeat("[", 1000):                     "deep",
-		"magnet:?xt=urn:btih:HASH&dn=film ONE":                    "several",
-		`["hash", {"checksum": "sha256"}, "HASH"]`:                spell("| HASH"),
-		"a\x00b\x00":                                              "UTF-16",
-		`{"owner": "ONE"}`:                                        "neither a key",
-		`["ONE", `:                                                "JSON",
-		strings.Repeat("a", maxLine+1) + "\nONE":                  "at most",
+		"ONE\r\nnonsense\r\n":                                               "line 2: ",
+		"Name,Torrent Hash,Private\na,ONE,yes":                              "| private ",
+		"link,private\nmagnet:?xt=urn:btih:HASH&dn=a,yes":                   "| private ",
+		"GENERAL\n\n  Name: a\n  Hash v1: HASH\n  Privacy: Private torrent": "may be private",
+		"Our films\nONE\n":                                                  "line 1: ",
+		"HASH0\nhash,name\nONE,a\n":                                         "line 1: ",
+		"name,hash\nTotal Recall,\n":                                        "line 2: ",
+		"name,hash\nTotal,7.69E+63\n":                                       "line 2: ",
+		"my key.txt\n":                                                      "not 64 or 40",
+		"the hash is below\n":                                               "not 64 or 40",
+		"a,ONE,TWO\n":                                                       "several hashes",
+		"d41d8cd98f00b204e9800998ecf8427e  ONE":                             "32 digits",
+		"d41d8cd98f00b204e9800998ecf8427e,ONE":                              "32 digits",
+		"BLAKE2b-256 (a) = ONE":                                             "BLAKE2b-256",
+		"SHA256   HASH...   C:\\a":                                          "shortened",
+		"hash,name\n7.69E+63,ONE":                                           "not 64 or 40",
+		"hash,name\nONE,\"a\nTWO,b\n":                                       "not closed",
+		"HASH 0123456789abcdef01234567":                                     "cut in two",
+		"a,magnet:?xt=urn:btih:HASH&dn=b,c&xt=urn:btmh:1220ONE":             "cut in two",
+		`{"torrents":[["hashString","isPrivate"],["HASH",true]]}`:           "a table of lists",
+		";ONE;one\nA;TWO;two":                                               "may be a comment",
+		`["ONE",` + strings.Repeat("[", 1000):                               "deep",
+		"magnet:?xt=urn:btih:HASH&dn=film ONE":                              "several",
+		`["hash", {"checksum": "sha256"}, "HASH"]`:                          spell("| HASH"),
+		"a\x00b\x00":                             "UTF-16",
+		`{"owner": "ONE"}`:                       "neither a key",
+		`["ONE", `:                               "JSON",
+		strings.Repeat("a", maxLine+1) + "\nONE": "at most",
 	} {
 		if got := read(spell(list)); !strings.Contains(got, "line ") || !strings.Contains(got, cause) {
 			t.Errorf("%.80q gives %.200q, want a word of %q", list, got, cause)
@@ -189,6 +195,7 @@ func TestADamagedLineCostsNoOther(t *testing.T) {
 	const one, two = `{"key":"ONE"}`, `{"key":"TWO"}`
 	for _, lines := range [][]string{
 		{one, `{"key":"abc`, two}, {one, `{"key":`, two}, {one, `{"key":"ab{"key":"HASH"}`, two}, {one, "\x00\x00", two},
+		{one, `{"key":`, "", two}, {`["ONE"]`, `["ab`, `["TWO"]`},
 		{"ONE", "\x00\x00a\x00", "TWO"}, {"ONE", strings.Repeat("a", 3*maxLine), "TWO"},
 	} {
 		got := read(spell(strings.Join(lines, "\n")))

@@ -23,6 +23,9 @@ type privateColumn struct {
 // takeHeadings looks for the column in a line that has no key. That may be a comment, or have headings of which no
 // other is known, since a private torrent must not depend on those.
 func (c *privateColumn) takeHeadings(raw string) {
+	if !strings.Contains(strings.ToLower(raw), "private") {
+		return
+	}
 	for _, delimiter := range delimiters {
 		cells := split(strings.TrimLeft(raw, "# "), delimiter)
 		at := slices.IndexFunc(cells, privateHeading.MatchString)

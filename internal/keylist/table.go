@@ -22,6 +22,8 @@ type table struct {
 	headings  []string
 	delimiter rune
 	private   privateColumn
+	// inReport says that the lines are Transmission's report on a torrent.
+	inReport bool
 	// lastRow has the cells of the last row with semicolons.
 	lastRow []string
 }
@@ -29,7 +31,8 @@ type table struct {
 var (
 	keyHeading = regexp.MustCompile(
 		`(?i)^((info|file)?[ _-]?hash(es|_?string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
-	nameHeading = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	nameHeading  = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	hashInReport = regexp.MustCompile(`^  (Hash( v[12])?|Magnet): `)
 	// totalWord begins the first cell of a row of totals that is not empty.
 	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
 	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.
@@ -55,6 +58,11 @@ const delimiters = "\t;,| "
 // contentsIn returns nothing for a line that needs no key, such as a comment or a heading.
 func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 	line := strings.TrimSpace(raw)
+	t.inReport = t.inReport || raw == "GENERAL" || raw == "NAME"
+	if t.inReport && hashInReport.MatchString(raw) {
+		return nil, fmt.Errorf("%w: this is Transmission's report on a torrent, which may be private; give the torrent's file",
+			lanternway.ErrInvalid)
+	}
 	isRow, err := t.beginsWithEmptyCell(line)
 	passedOver := (!isRow && ignored.MatchString(line)) || t.isTotals(line)
 	if err != nil || passedOver {
