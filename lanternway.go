@@ -30,7 +30,8 @@ var (
 	ErrTimedOut = dht.ErrTimedOut
 	// ErrNotSaved means that too few peers signed. The record may yet be seen.
 	ErrNotSaved = dht.ErrNotSaved
-	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach.
+	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach,
+	// or so many are silent that those who signed may all be fakes.
 	// Lookups return the record all the same, and the node saves it once there are enough, unless it is for once only.
 	ErrFewHolders = dht.ErrFewHolders
 	// ErrObstructed comes with both of those if fake peers crowd around the key and will not sign. The record is

@@ -150,3 +150,69 @@ func TestPointersOutlastAStartUnderAnotherIdentity(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedCallForOnceAmongThreeWhoMissedAnUpdateLeavesThat(t *testing.T) {
+	s := newStage(t)
+	s.owner = s.nodes[0]
+	sleepers, others := s.nodes[9:12], s.nodes[1:9]
+	s.owner.save(offerAt(0, elsewhere, 1))
+	s.run(time.Second)
+	backup := s.owner.backup()
+	kill(sleepers)
+	s.owner.save(offerAt(0, elsewhere, 2))
+	kill(s.nodes[:9])
+	for _, n := range sleepers {
+		n.start()
+	}
+	s.owner.restartOn(backup)
+	s.run(2 * time.Minute)
+	if s.owner.await(s.owner.Publish(s.now, forOnce(offerAt(0, elsewhere, 3)))).Err == nil {
+		t.Fatal("the call has not failed")
+	}
+	for _, n := range others {
+		n.start()
+	}
+	s.settles(3*time.Minute, 2)
+}
+
+func TestAMonthOldBackupDoesNotTakeAPointerBackWhileTheOtherMembersAreOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	owner, others, reader := w.nodes[0], w.nodes[1:4], w.addBehindNAT()
+	read := func() []byte { return reader.valuesOf(owner.pointerAt(0).Key) }
+	owner.offerUnsaved(owner.pointerAt(1), ErrFewHolders)
+	backup := owner.backup()
+	w.skip(day)
+	owner.offerUnsaved(owner.pointerAt(2), ErrFewHolders)
+	w.skip(20 * day)
+	kill(w.nodes[:4])
+	w.run(time.Hour)
+	owner.start()
+	for range 20 {
+		w.run(15 * time.Second)
+		read()
+	}
+	if got := read(); !slices.Equal(got, []byte{2}) {
+		t.Fatalf("after an ordinary restart the reader gets %v", got)
+	}
+	owner.restartOn(backup)
+	for range 20 {
+		if w.run(15 * time.Second); slices.Contains(read(), 1) {
+			t.Fatal("the pointer has gone back")
+		}
+	}
+	for _, n := range others {
+		n.start()
+	}
+	if w.run(3 * time.Minute); !slices.Equal(read(), []byte{2}) {
+		t.Errorf("once all are back the reader gets %v", read())
+	}
+}
+
+// valuesOf is ports for a lookup that may fail.
+func (n *node) valuesOf(key record.Key) (values []byte) {
+	for _, r := range n.find(key).Records {
+		values = append(values, r.Addresses()[0]...)
+	}
+	return values
+}

@@ -30,8 +30,8 @@ func restoredInAnOutage(t *testing.T, withdraws bool, after time.Duration) (owne
 	owner.saved = backup
 	owner.startWith(side[1].contact, side[2].contact)
 	w.run(2 * time.Minute)
-	if o, _ := owner.Owns(content(0)); !o.Saved {
-		t.Fatalf("its own side has not signed for the offer: %v", o.Err)
+	if o, _ := owner.Owns(content(0)); o.Saved || !errors.Is(o.Err, ErrFewHolders) {
+		t.Fatalf("its own side, which is a fifth of the members, has not signed for the offer or has saved it: %v", o.Err)
 	}
 	return owner, side[1]
 }
@@ -129,8 +129,8 @@ func TestAListThatIsGivenAgainWhileTheHoldersAreAwayOutranksAForgottenWithdrawal
 	owner.handOver(Intent{Key: content(0), Lifetime: time.Hour, Renew: true})
 	owner.w.run(time.Minute)
 	o, _ := owner.Owns(content(0))
-	if !o.Saved {
-		t.Fatalf("it is not saved: %v", o.Err)
+	if o.Owed || !errors.Is(o.Err, ErrFewHolders) {
+		t.Fatalf("its own side has not signed for it: %v", o.Err)
 	}
 	owner.stop()
 	owner.w.healFor(2 * time.Minute)

@@ -25,7 +25,12 @@ func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *
 		w.run(6 * time.Minute)
 		n := left[3+i]
 		n.expect(content(key), saved)
-		n.save(provide(100 + i))
+		// Until the others have lapsed from the lists and the count, those who are left could all be Sybils.
+		r := n.await(n.Publish(n.clock(), provide(100+i)))
+		if listed := i < 6; r.Err != nil && (!listed || !errors.Is(r.Err, ErrFewHolders)) {
+			t.Fatalf("after %d minutes a publish gives %v", 6*i+6, r.Err)
+		}
+		left[0].expect(content(100+i), n.recordOf(content(100+i)))
 		for _, n := range left {
 			if s := n.Status(w.now); s.Crowded || s.Held > 200 {
 				t.Fatalf("after %d minutes a member holds %d copies, and crowded is %t", 6*i+6, s.Held, s.Crowded)

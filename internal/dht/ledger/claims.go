@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -169,6 +170,7 @@ func addEqualShares(claims []record.Claim, i int, offers []Offer, s Setting) {
 
 // addWhatFits adds addresses to one of the claims, and returns how many of them it then has.
 func addWhatFits(claims []record.Claim, i int, addresses [][]byte) (has int) {
+	addresses = addresses[:min(len(addresses), math.MaxUint8)] // No claim has more.
 	// Mostly all fit, and one check is enough.
 	had := claims[i].Addresses
 	claims[i].Addresses = slices.Grow(slices.Clip(had), len(addresses))

@@ -268,9 +268,14 @@ func (r *Row) RanksLow(s Setting) bool {
 	return r.Stage >= Findable && r.Version.Live(s.Now) && r.Version.Edit() < r.rank(s)
 }
 
-// LiftsOffer reports whether the next version would rank the user's offer above any edit that the row knows of.
+// LiftsOffer reports whether the next version would rank the user's offer above a word that the row may have forgotten.
+// Any such word is later than the row's version. The margin is for the renewals that follow while holders remember it.
 func (r *Row) LiftsOffer(s Setting) bool {
-	return r.userOffers(s) && record.EditOf(r.nextSeq(s)) > max(record.EditOf(r.Top), r.Word(record.User).Edit)
+	known := max(record.EditOf(r.Top), r.Word(record.User).Edit)
+	if !r.Version.IsZero() {
+		known = max(known, record.Millis(r.Version.Issued().Add(-s.MaxLifetime)))
+	}
+	return r.userOffers(s) && record.EditOf(r.nextSeq(s)) > known
 }
 
 // Sign takes the version that was made of Draft.

@@ -57,20 +57,23 @@ func (l *Lookup) listedHome() keyspace.Ball {
 }
 
 // networkIsThere reports whether most members answer, so that the reader is not on the small side of a partition, where
-// the Sybils of some homes are Plenty. The latest polls add to the lookup's own sample, and the home weighs only as
-// much as its seats. So few may be missing from a small network that they could not have saved a record.
-func (l *Lookup) networkIsThere() bool {
+// the Sybils of some homes are Plenty.
+func (l *Lookup) networkIsThere() bool { return l.shareThere() > 0.5 }
+
+// shareThere returns that of the members who answer. The latest polls add to the lookup's own sample, and the home
+// weighs only as much as its seats. A small network counts as whole if too few are missing to have saved a record.
+func (l *Lookup) shareThere() float64 {
 	home := l.listedHome()
 	inside := func(p *Peer) bool { return home.Has(p.Contact.Position) }
 	seats := min(membership.HomeSize, l.Size())
 	present := min(float64(countIDs(l.members, func(p *Peer) bool { return inside(p) && p.Replied() })), seats)
 	if l.Size()-present < record.Quorum {
-		return true
+		return 1
 	}
 	asked := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) })
 	heard := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) && p.Replied() })
 	polled := l.Endpoint.Gauge.ResponseRate() * rpc.Samples
-	return 2*(present+float64(heard)+polled) > seats+float64(asked)+rpc.Samples
+	return (present + float64(heard) + polled) / (seats + float64(asked) + rpc.Samples)
 }
 
 // countIDs counts the members that any of the wanted peers stands for. One may have been asked in several ways, and

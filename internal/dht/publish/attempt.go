@@ -405,6 +405,9 @@ func (p *Publisher) published(e *entry, outcome Outcome, made bool) {
 	// Repair spreads a version that is short of holders, and Review knows when to try again.
 	few := errors.Is(e.err, ErrFewHolders) || errors.Is(e.err, errFewAnswer)
 	p.short = p.short || (few && !errors.Is(e.err, ErrObstructed))
+	if errors.Is(e.err, errMayAllLie) {
+		p.doubtedSigners = p.env.Now()
+	}
 	if made && !e.Version.IsZero() && e.Version.Withdrawn() {
 		if s := p.settingFor(e); e.Stands(s) && len(s.IPs.FillAll(e.Claims(s))) == 0 {
 			e.err = fmt.Errorf("%w: %w", ErrNotSaved, ErrNoAddress)

@@ -27,13 +27,13 @@ func (a *attempt) mustInquire() bool {
 		return e.task != ledger.Nothing && (e.confirmation == unconfirmed || a.p.refused)
 	case a.call == 0:
 		mayGoOn := (a.inquired && a.lot == nil) || e.confirmation == unasked
-		return e.task >= ledger.Renew && e.mayHaveForgotten() && !mayGoOn
+		return e.task >= ledger.Renew && e.mayHaveForgotten(sampled) && !mayGoOn
 	case !a.isOnce() || a.isOvertaken():
 		return false
 	}
 	// A failure has the row's word said again, or for a pointer cannot be undone. So the peer must know what stands, and
 	// if it is cut off must find that out, before it signs.
-	return !a.inquired && (e.mayHaveForgotten() || a.replacesValue(&e.Row))
+	return !a.inquired && (e.mayHaveForgotten(confirmed) || a.replacesValue(&e.Row))
 }
 
 // forgottenFor returns for how much longer holders may keep a version from before the start, which the disk may lack.
@@ -42,8 +42,9 @@ func (p *Publisher) forgottenFor() time.Duration {
 	return longest - min(max(p.env.Since(p.started), 0), longest)
 }
 
-// mayHaveForgotten reports whether holders may have a word that a version of e would undo.
-func (e *entry) mayHaveForgotten() bool {
+// mayHaveForgotten reports whether holders may have a word that a version of e would undo, unless e has enough
+// confirmation.
+func (e *entry) mayHaveForgotten(enough confirmation) bool {
 	switch {
 	case e.Word(record.User).Fresh(), e.Word(record.Everyone).Fresh():
 		return false // That is the user's last. Holders keep a program's that it displaces, and show it in their replies.
@@ -52,7 +53,7 @@ func (e *entry) mayHaveForgotten() bool {
 	case e.key.Kind == record.Pointer:
 		return e.confirmation != confirmed // A reader must not go back even for a moment.
 	default:
-		return e.confirmation >= unconfirmed
+		return e.confirmation > enough
 	}
 }
 
@@ -155,9 +156,19 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 		if q.isOnce() && q.answered == 0 && asked > 0 {
 			return false, true // The call would fail, and have the row's word said above any that the others hold.
 		}
+		// The others may have lapsed from the list. A provider's word is mended when they return, but a pointer has then
+		// gone back.
+		if q.entry.key.Kind == record.Pointer && q.answered == 0 && q.p.knowsOthers() {
+			return false, true
+		}
 		return linked && (q.answered >= witnesses || !q.catchingUp), true
 	}
 	// The later word may be beyond a partition. But silent IDs cost little, and must not stop what could be saved.
 	plenty := len(q.signers) >= record.Quorum || float64(q.answered) >= rpc.Plenty*float64(asked)
 	return settled && plenty, linked
+}
+
+// knowsOthers reports whether the peer has ever heard of another member.
+func (p *Publisher) knowsOthers() bool {
+	return p.Finder.Link != nil && p.Finder.Link.CutOff(p.env.Now().Add(time.Second)) // Nobody has replied since then.
 }

@@ -144,7 +144,7 @@ func (l *lot) send(d *district) {
 // consigned takes the end of the attempt's consignment. tried says that enough delegates have tried the whole home.
 func (a *attempt) consigned(t *tally, tried bool) {
 	p := a.p
-	saved := tried && t.quorate()
+	saved := tried && t.quorate() && !p.Finder.MayAllBeSybilsByPolls(t.signed())
 	onlyOurs := len(t.home) == 1 && t.home[0] == wire.PrefixOf(p.env.Self.Position)
 	findable := t.exhausted() && !onlyOurs
 	switch {

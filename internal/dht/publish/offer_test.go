@@ -14,7 +14,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -120,7 +119,16 @@ func TestEightWhoMayAllBeLiarsDoNotSaveARecordWhileTheRestAreAway(t *testing.T) 
 		away = append(away, group[1:]...)
 	}
 	s.lose(away)
-	knownbug.Shows(t, "S4", s.publish(offering()).Err == nil, "a fifth of the listed members saved a record")
+	if o := s.publish(offering()); !errors.Is(o.Err, errMayAllLie) || !errors.Is(o.Err, ErrFewHolders) {
+		t.Errorf("with a fifth of the listed members, the call ended with %v", o.Err)
+	}
+	s.behave(away)
+	s.lose(nil)
+	s.Advance(time.Minute)
+	s.Review(func() int { return len(s.holders) })
+	if s.Advance(rpc.ReplyWait); s.Totals().Unsaved > 0 {
+		t.Error("it is not saved once the others are back")
+	}
 }
 
 func TestMembersWhoseDisksAreSlowAreNotTakenForGone(t *testing.T) {

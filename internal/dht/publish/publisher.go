@@ -110,7 +110,6 @@ type Publisher struct {
 
 	surveys   []survey
 	growth    growth
-	departed  departed
 	districts districts
 
 	// calls numbers the user's calls, so that those under one key take effect in order.
@@ -126,6 +125,8 @@ type Publisher struct {
 	resumedTo, resumeAgainTo keyspace.Point
 	// short says that some record waits for the network to have more members.
 	short bool
+	// doubtedSigners is when one was last left so because its signers might all be Sybils.
+	doubtedSigners time.Time
 	// unanswered says that most peers were silent at the last Review.
 	unanswered bool
 	// refused says that a lot with an unasked row has fallen short, as it does if holders have a forgotten word.
@@ -141,7 +142,6 @@ func NewPublisher(n Needs) *Publisher {
 		p.started = p.env.Now()
 	}
 	p.timer.Fire = p.work
-	p.departed.forget()
 	p.districts.contacted = recent.New[netip.AddrPort, time.Time](entriesKept)
 	p.auditor.start(p)
 	p.env.OnClockChange(p.Resume)

@@ -250,7 +250,6 @@ func (p *Publisher) turnBegun(e *entry) (end func()) {
 // or cut off, its clock or its address has changed, or its disk takes writes again.
 func (p *Publisher) Resume() {
 	p.surveys, p.districts.kept, p.districts.near = nil, nil, nil
-	p.departed.forget()
 	p.auditor.hurry()
 	p.resuming++
 	if p.resuming == 1 {
@@ -297,7 +296,6 @@ func (p *Publisher) Moved() {
 
 // Returned takes a peer that has answered after a silence. It may have missed something.
 func (p *Publisher) Returned(c wire.Contact) {
-	p.departed.heard(p.env.Now(), c)
 	p.auditor.noticed(c.Position, true)
 }
 
@@ -315,6 +313,10 @@ func (p *Publisher) Review(members func() int) {
 	p.unanswered = !answered
 	p.reviewWhere()
 	if !p.short || members() < record.Quorum {
+		return
+	}
+	hopeless := p.Finder.MayAllBeSybilsByPolls(min(members(), keyspace.K))
+	if hopeless || p.env.Since(p.doubtedSigners).Abs() < Deadline/2 {
 		return
 	}
 	p.short = false

@@ -11,6 +11,18 @@ Three fifths of those asked would be safer still. But with the usual 17 answers,
 
 **Cost.** A publish waits for up to two more members of a home that has mostly restarted.
 
-**What is left.** Once the honest members have been silent for 25 s, any eight who answer can save a record. They are then the closest reachable peers, and look like the survivors of a disaster. To refuse would stop those from saving anything for half an hour.
+**When the honest are silent.** Once they had been so for 25 s, any eight who answered could still save a record, and soak seed 70093 had 6 stale answers. The Sybils are then the closest reachable peers, and look just like the survivors of a disaster.
 
-**Tests.** In `publish`, `TestEightSignersDoNotSaveARecordWhileTheRestOfTheHomeCatchesUp` and `TestSevenListersCannotStrikeOutAMemberWhileNineAreSilent`. `TestEightWhoMayAllBeLiarsDoNotSaveARecordWhileTheRestAreAway` is expected to fail.
+Now a record is only findable if its signers may all be Sybils (`lookup/sybils.go`). If Sybils are a third of the members, and a share *r* of those answers, *n* signers are all theirs with a chance of (1/3*r*)^*n*. That must be under 1 in 200, unless the signers are a third of the network. The share is the one that readers go by. The publisher's own list of departed members is deleted, and a lot that fails the test goes key by key.
+
+| Tried, on that seed in simulation | Result |
+|---|---|
+| Sybils taken for a fifth of the members | 7 stale. They are a fifth of the IDs, and 31% of the members |
+| A third, and 1 in 1,000 | No violation. But the polls of `TestAKeyInADesertedHalfCanBeSaved` once showed 41% where 61% were up, and 19 receipts were refused |
+| A third, and 1 in 200 | No violation. 84% of the publishes are saved, where 98% were |
+
+**What that costs.** While under about 45% of a large network's members answer, or under a third of a small one's, publishes end as findable and not saved. If the others have left for good, that lasts for about 40 minutes. The small side of a partition saves nothing for as long.
+
+**What is left.** Sybils whom the honest leave alone for longer than that are the network. Eleven lying listers of 20 can still strike members from a district, which by arithmetic is under 6 districts in 10,000 if a fifth lie.
+
+**Tests.** In `publish`, `TestEightSignersDoNotSaveARecordWhileTheRestOfTheHomeCatchesUp`, `TestSevenListersCannotStrikeOutAMemberWhileNineAreSilent` and `TestEightWhoMayAllBeLiarsDoNotSaveARecordWhileTheRestAreAway`, and the kept seed `soak-70093`.
