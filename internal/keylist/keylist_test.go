@@ -126,6 +126,10 @@ var lists = map[string]string{
 	`{"result":{"hash":"TWO"},"hash":"ONE"}`:         "ONE",
 	"magnet:?xt=urn:btih:HASH&dn=a HASH":             "HASH a",
 
+	"Hash Name Private\nONE Season 1 false":          "ONE Season 1 false",
+	"hash,name,seeds,private\nONE,Paris, Texas,0,-1": "private ONE",
+	"// a, private, b\nONE,film,c":                   "ONE",
+
 	"Our films,,\nas of 2 May\n\nname,size,hash\nTotal,1,ONE\nTotal,\"1,5 GB\",\n": "ONE Total",
 	"hash;size\nONE;1\nSum:;1\n;Total: 1 file\n":                                   "ONE",
 

@@ -10,7 +10,9 @@ var (
 	// A torrent is private if a cell under privateHeading says anything but no.
 	privateHeading = regexp.MustCompile(`(?i)^(is[ _-]?)?private\??$`)
 	notPrivate     = regexp.MustCompile(`(?i)^(|-|0([.,]0+)?|f|no?|none?|null|nan|\\N|nein|nee|fals(e|ch|o)|faux|public|n/?a)$`)
-	saysYes        = regexp.MustCompile(`(?i)^(1(\.0+)?|[txy]|yes|true|private|ja|wahr|waar|oui|vrai|s[iíì]|sim|vero|verdadei?ro)$`)
+	saysYes        = regexp.MustCompile(`(?i)^(yes|true|ja|wahr|waar|oui|vrai|s[iíì]|sim|vero|verdadei?ro)$`)
+	// A name or another column may well have a briefYes too.
+	briefYes, briefNo = regexp.MustCompile(`(?i)^(-?1(\.0+)?|[txy])$`), regexp.MustCompile(`^(.|0.*)?$`)
 )
 
 // A privateColumn says which of a table's torrents are private. The zero value is for a table without one.
@@ -18,6 +20,8 @@ type privateColumn struct {
 	delimiter rune
 	// It has the index at among so many.
 	at, among int
+	// afterName says that the name comes before it, which may have any number of delimiters in it.
+	afterName bool
 }
 
 // takeHeadings looks for the column in a line that has no key. That may be a comment, or have headings of which no
@@ -32,16 +36,16 @@ func (c *privateColumn) takeHeadings(raw string) {
 		if at < 0 || len(cells) == 1 {
 			continue
 		}
-		mayBeSentence := delimiter == ' ' || strings.HasPrefix(raw, "# ")
+		mayBeSentence := delimiter == ' ' || (ignored.MatchString(strings.TrimSpace(raw)) && cells[0] != "")
 		if others := countUnknownHeadings(cells) - 1; !mayBeSentence || 2*others < len(cells) {
-			*c = privateColumn{delimiter, at, len(cells)}
+			*c = privateColumn{delimiter, at, len(cells), slices.ContainsFunc(cells[:at], nameHeading.MatchString)}
 			return
 		}
 	}
 }
 
-// marks reports whether a row's torrent may be private. If the row has more cells than the headings or fewer, its mark
-// may be as many places away. It is then public only if none of those says yes, and one says no.
+// marks reports whether a row's torrent may be private. Any cells beyond the headings are most likely parts of the name.
+// That is a guess, so a row that does not fit may also say yes in any other cell in which its mark could be.
 func (c privateColumn) marks(raw string) bool {
 	if c.delimiter == 0 {
 		return false
@@ -52,12 +56,17 @@ func (c privateColumn) marks(raw string) bool {
 	}
 	extra := len(cells) - c.among
 	possible := cells[max(c.at+min(extra, 0), 0):min(c.at+max(extra, 0)+1, len(cells))]
-	switch {
-	case slices.ContainsFunc(possible, saysYes.MatchString):
-		return true
-	case extra <= 0:
-		return c.at < len(cells) && !notPrivate.MatchString(cells[c.at])
+	at := c.at
+	if c.afterName {
+		at += max(extra, 0)
 	}
-	possible = slices.DeleteFunc(possible, func(cell string) bool { return cell == "" })
-	return len(possible) > 0 && !slices.ContainsFunc(possible, notPrivate.MatchString)
+	for at > c.at && cells[at] == "" && at == len(cells)-1 { // The row ends with a delimiter.
+		at, cells = at-1, cells[:at]
+	}
+	var mark string
+	if at < len(cells) {
+		mark = cells[at]
+	}
+	mayBeBrief := briefNo.MatchString(mark) && slices.ContainsFunc(possible, briefYes.MatchString)
+	return !notPrivate.MatchString(mark) || mayBeBrief || slices.ContainsFunc(possible, saysYes.MatchString)
 }
