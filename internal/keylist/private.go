@@ -44,7 +44,7 @@ func (c *privateColumn) takeHeadings(raw string) {
 	}
 }
 
-// marks reports whether a row's torrent may be private. Any cells beyond the headings are most likely parts of the name.
+// marks reports whether a row's torrent may be private. Any cells beyond the headings are taken for the name's.
 // That is a guess, so a row that does not fit may also say yes in any other cell in which its mark could be.
 func (c privateColumn) marks(raw string) bool {
 	if c.delimiter == 0 {
