@@ -187,10 +187,12 @@ func (t *tally) frontier() uint64 {
 		for _, v := range w.claims[:w.onPage] {
 			end = max(end, t.page.Rank(v.Owner))
 		}
-		if !w.more || end <= t.page.After {
+		// A cache does not list the dead, so its page can be empty although it has more.
+		allDead := t.cached && t.page.After > 0
+		if !w.more || (end <= t.page.After && !allDead) {
 			end = math.MaxUint64
 		}
-		ends = append(ends, end)
+		ends = append(ends, max(end, t.page.After))
 	}
 	if slices.Sort(ends); len(ends) == 0 {
 		return math.MaxUint64
