@@ -46,7 +46,7 @@ func (ep *Endpoint) beginConvoy(i int) {
 	if first.Over {
 		return
 	}
-	s.turns++
+	s.turns, s.passed = s.turns+1, 0
 	if first.Purpose != wire.ForLookup {
 		ep.begin(first)
 		return

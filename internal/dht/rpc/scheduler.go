@@ -12,6 +12,9 @@ import (
 // However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
 const upkeepShare = 4
 
+// turnRequests is about what one job sends. Upkeep's turn must end, since strangers can cause requests without end.
+const turnRequests = 32
+
 // bulkPatience is how long a bulk lookup lets single calls go first. After that it counts as one of them.
 const bulkPatience = 3 * time.Second
 
@@ -26,6 +29,8 @@ type scheduler struct {
 	running []runningJob
 	// begun counts the jobs that have, and turns counts a convoy of them as one.
 	begun, turns int
+	// passed counts the requests that have gone ahead of a more urgent job in this turn, after its first second.
+	passed int
 	// retried is run up by retries, and each job that begins pays off one.
 	retried int
 	// lookupBytes is the mean of what the latest lookups have sent.
@@ -94,7 +99,8 @@ func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
 func (ep *Endpoint) Congested() bool {
 	requests, _ := ep.inLine()
 	yielding := ep.Takes(len(ep.scheduler.requests) * wire.MaxDatagram / wire.Amplification) // Most requests are padded to that.
-	return len(requests) > 0 || Rank(yielding) > NewWork || ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.Strained()
+	full := ep.uplink.Wait(ep.env.Now(), NewWork) > 0 || ep.uplink.WaitToBegin(ep.env.Now(), NewWork) > 0
+	return len(requests) > 0 || Rank(yielding) > NewWork || full || ep.Strained()
 }
 
 // Queued reports whether any request or job is waiting its turn. Work that a stranger asks for
@@ -168,19 +174,24 @@ func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 
 // waitToBegin is wait for a job that has not begun.
 func (ep *Endpoint) waitToBegin(job *Job) time.Duration {
-	wait := ep.wait(job, job.rank())
+	wait := max(ep.wait(job, Requests), ep.capWait(job))
 	if job.Purpose == wire.ForLookup {
 		wait = max(wait, ep.convoyWait(job))
 	}
 	return wait
 }
 
-// rank returns that of beginning j.
-func (j *Job) rank() Rank {
-	if j.Bulk {
-		return bulkWork
+// capWait returns how long the upload cap keeps a job from beginning. Less urgent requests keep the cap just too
+// full for that. So once they have had their turn, the job may begin whenever one of them could leave.
+func (ep *Endpoint) capWait(job *Job) time.Duration {
+	sent, begun := NewWork, NewWork
+	switch {
+	case job.Bulk:
+		sent, begun = bulkWork, bulkWork
+	case ep.scheduler.passed >= turnRequests:
+		sent = Requests
 	}
-	return NewWork
+	return max(ep.uplink.Wait(ep.env.Now(), sent), ep.uplink.WaitToBegin(ep.env.Now(), begun))
 }
 
 // release lets go of as much as there is room for, and comes back for the rest.
@@ -213,15 +224,14 @@ func (ep *Endpoint) release() {
 			}
 			continue
 		}
-		var wait time.Duration
-		rank := Requests
+		var wait, capWait time.Duration
 		if len(requests) > 0 {
-			wait = ep.wait(s.requests[0].job, rank)
+			wait, capWait = ep.wait(s.requests[0].job, Requests), ep.uplink.Wait(ep.env.Now(), Requests)
 		} else {
-			wait, rank = ep.waitToBegin(s.jobs[next].Job), s.jobs[next].rank()
+			wait, capWait = ep.waitToBegin(s.jobs[next].Job), ep.capWait(s.jobs[next].Job)
 		}
 		if wait > 0 {
-			if ep.uplink.Wait(ep.env.Now(), rank) > 0 {
+			if capWait > 0 {
 				s.capped = ep.env.Now()
 			}
 			if len(requests)+len(jobs) < len(s.requests)+len(s.jobs) {
@@ -229,6 +239,10 @@ func (ep *Endpoint) release() {
 			}
 			ep.env.Reset(&s.timer, wait)
 			return
+		}
+		passes := len(jobs) > 0 && jobs[0].priority() < requests[0].priority()
+		if passes && ep.env.Since(jobs[0].since) > maxPatience {
+			s.passed++
 		}
 		ep.sendQueued(0)
 	}
@@ -316,8 +330,8 @@ func (ep *Endpoint) promoteBulk() {
 }
 
 // nextJob returns the index of the job whose turn it is, and whether it comes before the requests that wait. That is
-// the most urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and all
-// requests go first. Bulk lookups have no part in that turn.
+// the most urgent job, and it goes ahead of less urgent requests. But on upkeep's turn it is the oldest, and up to
+// turnRequests of those go first. Bulk lookups have no part in that turn.
 func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, due bool) {
 	if len(jobs) == 0 {
 		return 0, false
@@ -334,7 +348,7 @@ func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, d
 	if len(requests) > 0 && requests[0].job.Bulk {
 		return next, !jobs[next].Bulk
 	}
-	return next, len(requests) == 0
+	return next, len(requests) == 0 || s.passed >= turnRequests
 }
 
 func (r *request) priority() int { return r.job.priority() }

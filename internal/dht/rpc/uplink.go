@@ -173,11 +173,15 @@ func (u *Uplink) Wait(now time.Time, r Rank) time.Duration {
 	if u == nil {
 		return 0
 	}
-	wait := u.sent.Forgive(now, 2*time.Duration(Anything)) - time.Duration(r)
-	if r == NewWork || r == bulkWork {
-		wait = max(wait, u.begun.Forgive(now, 2*time.Duration(Anything))-time.Duration(r))
+	return max(u.sent.Forgive(now, 2*time.Duration(Anything))-time.Duration(r), 0)
+}
+
+// WaitToBegin returns how long it is until the bytes that jobs have set aside are within the given rank.
+func (u *Uplink) WaitToBegin(now time.Time, r Rank) time.Duration {
+	if u == nil {
+		return 0
 	}
-	return max(wait, 0)
+	return max(u.begun.Forgive(now, 2*time.Duration(Anything))-time.Duration(r), 0)
 }
 
 // Yields returns for how long background work must leave the cap to lookups: the peer's own, and those that it answers.

@@ -211,3 +211,20 @@ func TestOurOwnLookupsHaveAFifthOfACapThatStrangersAndBackgroundWorkFill(t *test
 		t.Errorf("they had %.2f of it", share)
 	}
 }
+
+func TestALookupDoesNotWaitForLessUrgentRequestsThatFillTheCap(t *testing.T) {
+	for _, purpose := range []wire.Purpose{wire.ForPublish, wire.ForTable} {
+		net := rpctest.New(1)
+		us, _, _ := congested(net, purpose)
+		net.Advance(5 * time.Second)
+		for i := range 8 {
+			job, begun := new(rpc.Job), false
+			us.Endpoint.Admit(job, func() { begun = true })
+			if took := net.Until(time.Minute, func() bool { return begun }); took > 2*time.Second {
+				t.Fatalf("lookup %d waited for %v behind requests for %v", i, took, purpose)
+			}
+			net.Advance(time.Second)
+			job.Over = true
+		}
+	}
+}

@@ -265,3 +265,16 @@ func TestOnceMostMembersAreGoneALookupDoesNotWaitForUpkeepThatTheWindowHoldsBack
 		t.Errorf("%d of %d have begun", begun, lookups)
 	}
 }
+
+func TestMembersWhoSayBusyAtOnceDoNotPassForAQueue(t *testing.T) {
+	s := newSender(1 << 30)
+	for range 20 {
+		for _, member := range s.members {
+			member.Endpoint.SetBacklog(2 * rpc.ReplyWait) // It then turns requests away as it does under a full cap.
+		}
+		s.pour(100, s.members, time.Second)
+		if !s.Endpoint.SilenceCounts() {
+			t.Fatalf("the window has been cut to %d bytes", s.Endpoint.Window.Limit())
+		}
+	}
+}
