@@ -42,7 +42,7 @@ func (l *Lookup) reuseAsControl(c wire.Contact) bool {
 	case control < 0:
 		return false
 	case l.trail.controls[control].Outcome < Impostor:
-		l.askLister(l.trail.controls[control], l.find(0, l.maySample() && l.lists.sampled), 0)
+		l.askLister(l.trail.controls[control], l.find(0, l.lists.ofAge || (l.maySample() && l.lists.sampled)), 0)
 	}
 	return true
 }

@@ -118,12 +118,13 @@ func (s *scene) Caught(position keyspace.Point) { s.caught = append(s.caught, po
 
 func (*scene) Silent(keyspace.Point) bool { return false }
 
-func (*scene) Misses(keyspace.Point) (int, bool)   { return 0, false }
-func (s *scene) Gone(c wire.Contact) bool          { return slices.Contains(s.gone, c) }
-func (*scene) MayAsk(wire.Contact) bool            { return true }
-func (*scene) MayFetch(keyspace.Point) bool        { return true }
-func (*scene) Fetched(keyspace.Point)              {}
-func (s *scene) Liar(position keyspace.Point) bool { return slices.Contains(s.liars, position) }
+func (*scene) Misses(keyspace.Point) (int, bool)    { return 0, false }
+func (s *scene) Gone(c wire.Contact) bool           { return slices.Contains(s.gone, c) }
+func (*scene) MayAsk(wire.Contact) bool             { return true }
+func (*scene) MayFetch(keyspace.Point) bool         { return true }
+func (*scene) Fetched(_, _ keyspace.Point)          {}
+func (*scene) Relays(keyspace.Point) []wire.Contact { return nil }
+func (s *scene) Liar(position keyspace.Point) bool  { return slices.Contains(s.liars, position) }
 
 func (s *scene) Across(keyspace.Point, int) ([]keyspace.Point, []wire.Contact) {
 	return s.across, rpctest.Contacts(s.bridges)

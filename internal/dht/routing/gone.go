@@ -1,10 +1,12 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -14,10 +16,12 @@ import (
 const (
 	// A member is long gone after so many tries in a row. At 30% loss each way, that befalls a live one once in 800 times.
 	longGone = 10
+	// Through others it takes freeFetches, since whoever has once reached it is asked again.
+	freeFetches = 2
 	// It is then tried once in retryGap while there is budget for that, and once in longestGap in any case.
 	// So a member that comes back is heard again well within the minute after which it must be.
 	retryGap, longestGap = 5 * time.Second, 30 * time.Second
-	// The budget is one part in goneShare of the upload cap, and a try takes about tryBytes of it.
+	// Direct and relayed tries each have one part in goneShare of the upload cap. A request takes about tryBytes.
 	goneShare, tryBytes = 20, 400
 	// A higher cap than the default buys no more, since the relays have caps too. That takes byteTime for each byte.
 	byteTime = 10 * time.Microsecond
@@ -30,18 +34,16 @@ type tries struct {
 	last int32
 }
 
-// take reports whether a try at a member is due, which takes so many requests, and if so books it.
-func (t *Table) take(s *tries, requests int) bool {
+func (s tries) at() time.Duration { return time.Duration(s.last) * time.Second }
+
+// take reports whether a try of so many requests is due, and if so books it. One that is overdue needs no budget.
+func (t *Table) take(s *tries, budget *timer.Bucket, requests int, overdue bool) bool {
 	now := t.env.Since(t.made)
-	if last := time.Duration(s.last) * time.Second; s.failed >= longGone {
-		// Once one of them is back, the others may be too.
-		mustTry := now >= last+longestGap || last < t.returned
-		if now < last+retryGap || (!mustTry && t.spent > now+retryGap) {
-			return false
-		}
-		cost := goneShare * time.Duration(requests) * max(t.Takes(tryBytes), tryBytes*byteTime)
-		t.spent = min(max(t.spent, now)+cost, now+longestGap)
+	spent := budget.Forgive(t.env.Now(), longestGap) > retryGap
+	if now < s.at()+retryGap || (spent && !overdue) {
+		return false
 	}
+	budget.Spend(t.env.Now(), goneShare*time.Duration(requests)*max(t.Takes(tryBytes), tryBytes*byteTime))
 	s.last = int32(now / time.Second)
 	return true
 }
@@ -59,30 +61,46 @@ func (t *Table) MayAsk(c wire.Contact) bool {
 	if s.direct.failed < longGone || !t.Silent(c.Position) || !t.listed(c) {
 		return true
 	}
-	due := t.take(&s.direct, 1)
+	// Once one of them is back, the others may be too.
+	overdue := t.env.Since(t.made) >= s.direct.at()+longestGap || s.direct.at() < t.returned
+	due := t.take(&s.direct, &t.directTries, 1, overdue)
 	t.silent.Put(c.Position, s)
 	return due
 }
 
-// MayFetch is MayAsk for asking a silent member through others. A try counts as failed until Fetched, so those of one second count once.
+// MayFetch is MayAsk for asking a silent member through others, drawn at random. No such try is ever overdue, since
+// a member that has come back, and that only others reach, is copied by them.
 func (t *Table) MayFetch(position keyspace.Point) bool {
 	if !t.Silent(position) {
 		return true
 	}
 	s, _ := t.silent.Get(position)
-	last := s.relayed.last
-	due := t.take(&s.relayed, 4) // Two relays are asked, and each passes that on.
-	if s.relayed.last > last {
-		s.relayed.failed = min(s.relayed.failed+1, longGone)
+	due := true
+	if s.relayed.failed >= freeFetches {
+		due = t.take(&s.relayed, &t.relayedTries, 4, false) // Two relays are asked, and each passes that on.
+	} else if second := int32(t.env.Since(t.made) / time.Second); second > s.relayed.last {
+		s.relayed = tries{s.relayed.failed + 1, second} // The tries of one second count once.
 	}
 	t.silent.Put(position, s)
 	return due
 }
 
-// Fetched takes a member for whom another has passed on an answer. It may be blocked from us alone.
-func (t *Table) Fetched(position keyspace.Point) {
-	if s, ok := t.silent.Get(position); ok {
-		s.relayed = tries{}
+// Fetched takes a member for whom a relay has passed on an answer. It may be blocked from us alone. Nothing shows that
+// the answer is the member's, so it earns no tries through anyone else.
+func (t *Table) Fetched(position, relay keyspace.Point) {
+	if s, ok := t.silent.Get(position); ok && !slices.Contains(s.relays[:], relay) {
+		s.relays = [...]keyspace.Point{relay, s.relays[0]}
 		t.silent.Put(position, s)
 	}
+}
+
+// Relays returns those who say that they have reached a silent member.
+func (t *Table) Relays(position keyspace.Point) (relays []wire.Contact) {
+	s, _ := t.silent.Get(position)
+	for _, relay := range s.relays {
+		if c, listed := t.members.ContactAt(relay); listed && !t.Liar(relay) {
+			relays = append(relays, c)
+		}
+	}
+	return relays
 }

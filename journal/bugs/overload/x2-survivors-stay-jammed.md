@@ -16,3 +16,28 @@ A publisher goes by the same record of who is gone as a reader, and sends each o
 **Cost.** Beyond the budget, a reader may go 30 s without asking a member that has come back, where it was 5 s.
 
 **Tests.** `TestSurvivorsUnderTheLeastCapRenewAndFindTheirRecords` in `internal/dht`, in which 49 of 420 lookups failed before, and `TestAControlCountsOnce` in `lookup`.
+
+## Where the bytes still went
+
+Seven of the ten soak seeds went on failing. Each datagram of those runs was then traced to the function that had asked for it. All figures here are simulated.
+
+| Traffic | Share of all bytes | Why no budget held it | Now |
+|---|---|---|---|
+| Requests through relays | 22% in 1090201, 68% in 1090130 | Each dead member had ten free rounds, and a free try every 30 s. A lying relay's empty answer began the ten again | Two free rounds, and then the budget alone. An answer earns further requests only through the relay that brought it, for two members a lookup |
+| Questions to the dead | 80% in 1070014 | A lookup whose first round found nobody took its own link for down, and left the budget | That takes 3 s without any reply to the peer |
+| Whole lists from controls | 19% in 1090201 | Controls were drawn before the next ring had been asked, and those who were new were asked for 1.2 kB each | The ring is asked first, and a peer with a complete list asks for samples |
+| Questions to members who had answered | 35% among 12 survivors of 60 | Each round asked all who were no replicas | One that has caught up and shown all is asked in every third round |
+| Relays to the busy | Up to 8% in 1100046 | A refusal brought the full member two more requests | Only while fewer than 10 have answered |
+
+The window also took a prompt "busy" for a queue. That fell on newcomers, whom full members turn away first. Their windows stayed at the least, and since silence then counts for nothing, they never learned who was dead.
+
+`TestALookupAmongTheDeadSoonCostsLittleMoreThanBefore` has the three kinds of survivors. A lookup that sent 7 kB in calm sent 43 kB among 12 of them, and over 150 kB among two, or beside lying relays. It now sends under 12.4 kB in each case.
+
+**Cost.** A holder that is blocked from a reader, and that its first four relays all missed, is tried again only as the budget allows.
+
+**What failed.**
+
+- Letting two lookups begin at once under a full cap starved the joining of peers that had just restarted. They stayed on islands, and 44 of 600 lookups in `TestMembersWhoAllHaveMuchToCatchUpOnDoNotWaitForEachOther` were denied.
+- Half of the cap for a peer's own repair took 1090203 from about 10 `lost` to about 25.
+- Serving newcomers like regulars under a full cap took 1100046 from 62% to 51%, since every reader then hears a part of its home.
+- Unpadded questions under a full cap made no difference.
