@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
-	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -18,14 +17,11 @@ const (
 )
 
 // fetch has listers, or else members, ask the silent members for us, since the last holder may be blocked from us alone.
-//
-// So too the busy, who may be turning only us away because of a flood that has our address. But their caps are more
-// likely full, and then this adds to their load. So it is done only while those who have answered may all be Sybils.
+// So too the busy, who may be turning only us away because of a flood that has our address.
 func (l *Lookup) fetch() {
 	relays, claims, n := l.relays(), map[keyspace.Point]int{}, 0
-	fewAnswer := float64(l.members.answered()) < rpc.Plenty*membership.HomeSize
 	for _, p := range l.lists.named {
-		unheard := p.Outcome == Waiting || (p.Outcome == Refused && p.busy && fewAnswer)
+		unheard := p.Outcome == Waiting || (p.Outcome == Refused && p.busy)
 		if !unheard || n >= maxFetches || l.members.answeredElsewhere(p) {
 			continue
 		}

@@ -12,8 +12,9 @@ import (
 // However much more urgent work there is, upkeep gets one turn in upkeepShare, so that nothing expires for want of it.
 const upkeepShare = 4
 
-// turnRequests is about what one job sends. Upkeep's turn must end, since strangers can cause requests without end.
-const turnRequests = 32
+// Less urgent work holds a job up only until it has sent turnRequests since the last began, for strangers can cause
+// gossip without end. That is several lookups' worth, since a peer whose lookups starve its joining stays on an island.
+const turnRequests = 128
 
 // bulkPatience is how long a bulk lookup lets single calls go first. After that it counts as one of them.
 const bulkPatience = 3 * time.Second
@@ -29,7 +30,7 @@ type scheduler struct {
 	running []runningJob
 	// begun counts the jobs that have, and turns counts a convoy of them as one.
 	begun, turns int
-	// passed counts the requests that have gone ahead of a more urgent job in this turn, after its first second.
+	// passed counts the queued requests that have left since a job last began, but for those of lookups.
 	passed int
 	// retried is run up by retries, and each job that begins pays off one.
 	retried int
@@ -240,8 +241,7 @@ func (ep *Endpoint) release() {
 			ep.env.Reset(&s.timer, wait)
 			return
 		}
-		passes := len(jobs) > 0 && jobs[0].priority() < requests[0].priority()
-		if passes && ep.env.Since(jobs[0].since) > maxPatience {
+		if requests[0].job.Purpose != wire.ForLookup {
 			s.passed++
 		}
 		ep.sendQueued(0)
@@ -336,8 +336,9 @@ func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, d
 	if len(jobs) == 0 {
 		return 0, false
 	}
+	urgent := len(requests) == 0 || jobs[0].priority() < requests[0].priority()
 	if s.turns%upkeepShare > 0 {
-		return 0, len(requests) == 0 || jobs[0].priority() < requests[0].priority()
+		return 0, urgent
 	}
 	for i, w := range jobs {
 		older := jobs[next].Bulk || w.since.Before(jobs[next].since)
@@ -348,7 +349,7 @@ func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, d
 	if len(requests) > 0 && requests[0].job.Bulk {
 		return next, !jobs[next].Bulk
 	}
-	return next, len(requests) == 0 || s.passed >= turnRequests
+	return next, len(requests) == 0 || (urgent && s.passed >= turnRequests)
 }
 
 func (r *request) priority() int { return r.job.priority() }

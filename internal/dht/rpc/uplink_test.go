@@ -220,10 +220,10 @@ func TestALookupDoesNotWaitForLessUrgentRequestsThatFillTheCap(t *testing.T) {
 		for i := range 8 {
 			job, begun := new(rpc.Job), false
 			us.Endpoint.Admit(job, func() { begun = true })
-			if took := net.Until(time.Minute, func() bool { return begun }); took > 2*time.Second {
+			if took := net.Until(time.Minute, func() bool { return begun }); took > 100*time.Millisecond {
 				t.Fatalf("lookup %d waited for %v behind requests for %v", i, took, purpose)
 			}
-			net.Advance(time.Second)
+			net.Advance(5 * time.Second)
 			job.Over = true
 		}
 	}
