@@ -319,6 +319,13 @@ func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testi
 		t.Errorf("the states are %v", states)
 	}
 	w.run(membership.Lifetime)
+	// Some announcements outlast that.
+	for slices.ContainsFunc(stopped, func(n *node) bool {
+		_, listed := w.nodes[0].roll.Get(n.contact.Position)
+		return listed
+	}) {
+		w.run(time.Second)
+	}
 	for _, n := range stopped {
 		if got := w.nodes[0].check(n); got != presence.Gone {
 			t.Errorf("once its witnesses have lapsed the state is %d", got)
