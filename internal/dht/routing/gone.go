@@ -21,6 +21,8 @@ const (
 	// It is then tried once in retryGap while there is budget for that, and once in longestGap in any case.
 	// So a member that comes back is heard again well within the minute after which it must be.
 	retryGap, longestGap = 5 * time.Second, 30 * time.Second
+	// Through others it can wait longer, since those who reach it also copy from it.
+	longestRelayedGap = 2 * time.Minute
 	// Direct and relayed tries each have one part in goneShare of the upload cap. A request takes about tryBytes.
 	goneShare, tryBytes = 20, 400
 	// A higher cap than the default buys no more, since the relays have caps too. That takes byteTime for each byte.
@@ -36,11 +38,11 @@ type tries struct {
 
 func (s tries) at() time.Duration { return time.Duration(s.last) * time.Second }
 
-// take reports whether a try of so many requests is due, and if so books it. One that is overdue needs no budget.
-func (t *Table) take(s *tries, budget *timer.Bucket, requests int, overdue bool) bool {
+// take reports whether a try of so many requests is due, and if so books it. The gap between two tries is as long
+// as the budget is in debt, so it grows until they fit, and the member that has waited longest is never passed over.
+func (t *Table) take(s *tries, budget *timer.Bucket, requests int, longest time.Duration) bool {
 	now := t.env.Since(t.made)
-	spent := budget.Forgive(t.env.Now(), longestGap) > retryGap
-	if now < s.at()+retryGap || (spent && !overdue) {
+	if now < s.at()+min(max(retryGap, budget.Forgive(t.env.Now(), longestRelayedGap)), longest) {
 		return false
 	}
 	budget.Spend(t.env.Now(), goneShare*time.Duration(requests)*max(t.Takes(tryBytes), tryBytes*byteTime))
@@ -61,15 +63,16 @@ func (t *Table) MayAsk(c wire.Contact) bool {
 	if s.direct.failed < longGone || !t.Silent(c.Position) || !t.listed(c) {
 		return true
 	}
-	// Once one of them is back, the others may be too.
-	overdue := t.env.Since(t.made) >= s.direct.at()+longestGap || s.direct.at() < t.returned
-	due := t.take(&s.direct, &t.directTries, 1, overdue)
+	longest := longestGap
+	if s.direct.at() < t.returned {
+		longest = retryGap // Once one of them is back, the others may be too.
+	}
+	due := t.take(&s.direct, &t.directTries, 1, longest)
 	t.silent.Put(c.Position, s)
 	return due
 }
 
-// MayFetch is MayAsk for asking a silent member through others, drawn at random. No such try is ever overdue, since
-// a member that has come back, and that only others reach, is copied by them.
+// MayFetch is MayAsk for asking a silent member through others, drawn at random.
 func (t *Table) MayFetch(position keyspace.Point) bool {
 	if !t.Silent(position) {
 		return true
@@ -77,7 +80,7 @@ func (t *Table) MayFetch(position keyspace.Point) bool {
 	s, _ := t.silent.Get(position)
 	due := true
 	if s.relayed.failed >= freeFetches {
-		due = t.take(&s.relayed, &t.relayedTries, 4, false) // Two relays are asked, and each passes that on.
+		due = t.take(&s.relayed, &t.relayedTries, 4, longestRelayedGap) // Two relays are asked, and each passes that on.
 	} else if second := int32(t.env.Since(t.made) / time.Second); second > s.relayed.last {
 		s.relayed = tries{s.relayed.failed + 1, second} // The tries of one second count once.
 	}

@@ -23,7 +23,7 @@ Seven of the ten soak seeds went on failing. Each datagram of those runs was the
 
 | Traffic | Share of all bytes | Why no budget held it | Now |
 |---|---|---|---|
-| Requests through relays | 22% in 1090201, 68% in 1090130 | Each dead member had ten free rounds, and a free try every 30 s. A lying relay's empty answer began the ten again | Two free rounds, and then the budget alone. An answer earns further requests only through the relay that brought it, for two members a lookup |
+| Requests through relays | 22% in 1090201, 68% in 1090130 | Each dead member had ten free rounds, and a free try every 30 s. A lying relay's empty answer began the ten again | Two free rounds, and then gaps that grow until the tries fit the budget. An answer earns further requests only through the relay that brought it, for two members a lookup |
 | Questions to the dead | 80% in 1070014 | A lookup whose first round found nobody took its own link for down, and left the budget | That takes 3 s without any reply to the peer |
 | Whole lists from controls | 19% in 1090201 | Each new control was asked for 1.2 kB | A peer with a complete list asks for samples |
 | Questions to members who had answered | 35% among 12 survivors of 60 | Each round asked all who were no replicas | One that has caught up and shown all is asked in every third round |
@@ -40,4 +40,5 @@ The window also took a prompt "busy" for a queue. That fell on newcomers, whom f
 - Half of the cap for a peer's own repair took 1090203 from about 10 `lost` to about 25.
 - Serving newcomers like regulars under a full cap took 1100046 from 62% to 51%, since every reader then hears a part of its home.
 - Asking busy members through relays only while few others answer let newcomers deny a key beside its one busy holder.
+- A budget that went to the closest members first never reached a blocked holder whose first relays had been busy.
 - Unpadded questions under a full cap made no difference.
