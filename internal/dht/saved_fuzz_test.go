@@ -29,7 +29,7 @@ func FuzzRestore(f *testing.F) {
 		if inVault {
 			entries = append(slices.Clone(sound), disk.InVault(disk.SegmentHead, string(make([]byte, 10))+e.Value))
 		}
-		cfg := Config{Rules: w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Local: []netip.AddrPort{n.contact.Addr}, Out: new(Output)}
+		cfg := Config{Rules: w.rules, Self: n.contact.ID, Keys: identity.NewKeyring(n.secret), Local: []netip.AddrPort{n.contact.Addr}, Out: new(Output), Resident: 1 << 20}
 		if p, err := New(w.now, cfg, slices.Values(entries)); err == nil {
 			p.Wake(w.now.Add(time.Second))
 			p.Status(w.now.Add(time.Second))
