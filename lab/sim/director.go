@@ -40,8 +40,6 @@ type order struct {
 	bootstrap []wire.Contact
 	// members is what the link of a starting peer says of the network's size.
 	members int
-	// inviter is that link's maker, if it names one.
-	inviter identity.Key
 	// walk and from are set for the later pages of a follow-up.
 	walk calls.Walk
 	from query.Cursor
@@ -181,12 +179,6 @@ func (w *world) give(o order) {
 	}
 	if o.Do == plan.Start {
 		o.members = int(float64(w.linkSize()) * w.Scenario.Link.Count)
-		if maker := w.linked.maker; maker != nil && o.members > 0 {
-			o.inviter = w.keys[maker.id]
-			if !slices.Contains(o.Contacts, maker.id) {
-				o.bootstrap = append(o.bootstrap, wire.Contact{ID: identity.ID{Key: o.inviter}, Addr: maker.addr})
-			}
-		}
 	}
 	s := w.shardOf(o.Peer)
 	i := len(s.orders)
@@ -201,27 +193,19 @@ func (w *world) give(o order) {
 // linkSize returns how many members a link that was made in the last minute speaks of. That is what the first honest
 // member would put in it, and at least all who serve: the honest and the Sybils alike. While no honest member is awake,
 // the link is one that a sleeper made before, or else the last that was made.
-//
-// A link names no maker, like a client's, since that would give every newcomer an honest contact. But only a member's
-// link can speak of far more members than it lists, and such a link always names that member.
 func (w *world) linkSize() int {
 	if w.linked.size == 0 || w.now-w.linked.at > time.Minute {
 		serving, byAwake, bySleeper := 0, 0, 0
-		w.linked.maker = nil
 		for id := range plan.PeerID(len(w.Peers)) {
 			switch n := w.node(id); {
 			case w.couldBeContact(n):
 				serving++
 				if byAwake == 0 && n.core != nil {
 					byAwake = n.core.LinkSize()
-					w.linked.maker = n
 				}
 			case bySleeper == 0 && n.core != nil && !n.awake():
 				bySleeper = n.core.LinkSize()
 			}
-		}
-		if 3*byAwake <= 4*serving || 3*byAwake <= 4*len(slices.Collect(w.linked.maker.core.Contacts())) {
-			w.linked.maker = nil
 		}
 		w.linked.at, w.linked.size = w.now, max(serving, cmp.Or(byAwake, bySleeper, w.linked.size))
 	}
