@@ -230,3 +230,15 @@ func TestALightClientWithoutACountWaitsForEachPeerThatItWasGiven(t *testing.T) {
 	w.run(time.Minute)
 	n.expect(content(0), mainland[9].publisher.Latest(content(0)))
 }
+
+func TestALightClientBesideItsInviterOnTheSmallSideOfAPartitionDeniesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	large := slices.Clone(w.nodes[8:])
+	w.cut(func(a, b *node) bool { return slices.Contains(large, a) != slices.Contains(large, b) })
+	w.run(time.Minute)
+	large[0].save(renewed(0))
+	if r := w.lightClient(20, w.nodes[:7], w.nodes[0])().find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("a lookup of a saved key gave %v", r.Err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -70,4 +71,5 @@ func TestAFoundersSecondMachineWorksWithoutAHairpin(t *testing.T) {
 	laptop.expect(content(0))
 	founder.await(founder.Publish(founder.clock(), provide(0)))
 	laptop.expect(content(0), founder.publisher.Latest(content(0)))
+	knownbug.Shows(t, "S7", len(laptop.Status(w.now).Addresses) == 0, "it has no public address to publish")
 }

@@ -30,6 +30,11 @@ func (l *Lookup) lacksFairControls() bool {
 	return l.trail.listless && noneDrawn
 }
 
+// unfairMinority reports whether it has neither such controls nor a majority of the home.
+func (l *Lookup) unfairMinority() bool {
+	return l.lacksFairControls() && l.countNear(isReplica) < l.majority()
+}
+
 // voucherHolds reports whether a member that is taken to be honest holds the key, and the rest have had their tries.
 // A majority would only have shown that some such member was heard.
 func (l *Lookup) voucherHolds() bool {

@@ -45,7 +45,7 @@ func (l *Lookup) heardOut() bool {
 	if l.quorumIsBusy() {
 		return false
 	}
-	if l.lacksFairControls() && l.countNear(isReplica) < l.majority() {
+	if l.unfairMinority() {
 		return l.voucherHolds()
 	}
 	most := l.countNear((*Peer).gaveAnswer) >= l.majority() && l.mostAnswered()

@@ -17,7 +17,8 @@ import (
 
 // Whole reports whether the key has no records beyond those that the lookup was shown.
 func (l *Lookup) Whole() bool {
-	if l.sourceUnheard() || l.otherSideUnheard() || l.founderUnsure() {
+	unheard := l.sourceUnheard() || l.otherSideUnheard()
+	if unheard || l.founderUnsure() || l.unfairMinority() {
 		return false
 	}
 	return l.Vouched() && l.SpeakForHome((*Peer).vouches)

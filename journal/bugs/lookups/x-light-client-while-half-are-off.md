@@ -11,3 +11,5 @@
 **Cost.** None was measured.
 
 **Tests.** `TestALightClientFindsARecordWhileHalfOfASmallCommunityIsOff`, and the script `light-client-fails-in-small-community`.
+
+A model that tested this fix found that such a lookup could also say "not found", on the small side of a partition. It is now never whole. `TestALightClientBesideItsInviterOnTheSmallSideOfAPartitionDeniesNothing` shows that.

@@ -1,4 +1,4 @@
-# S7: a moved founder invited to its old address, and its second machine could do nothing
+# S7: a moved founder invited to its old address, and its second machine could do nothing (partly fixed)
 
 **Found by** a model that tested the operator's tools.
 
@@ -13,3 +13,5 @@ Once a member that was also found on the LAN has missed a request, its requests 
 **Cost.** Each request to such a member is sent twice.
 
 **Tests.** `TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway`, and the script `running/moved-founder-invites-to-old-address`. `TestAFoundersSecondMachineWorksWithoutAHairpin` and `running/founders-second-machine-cut-off` show the second machine.
+
+**What is left.** A model that tested this fix found that nobody tells the second machine its public address. Taking the housemate's would publish the home if the machine is in a VPN, so that was not built. The test's last check is expected to fail.
