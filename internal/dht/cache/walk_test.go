@@ -54,3 +54,38 @@ func TestAPageOfDeadVersionsDoesNotLetALyingCacheMoveTheCursor(t *testing.T) {
 		t.Errorf("the cursor has passed a live owner (%v)", a.Err)
 	}
 }
+
+func TestAFewCachesThatClaimMoreDoNotSendACallOnToTheHolders(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	_, records := s.provide(5)
+	for slot := range query.MinGroups {
+		page := wire.Page{Limit: wire.MaxLimit, Salt: query.SaltAt(s.Now(), slot)}
+		for _, liar := range s.group(page)[:2] {
+			liar.Serve = func(q *rpc.Inquiry) {
+				reply := q.Reply
+				q.Reply = func(body wire.Body) {
+					if answer, ok := body.(*wire.Answer); ok {
+						answer.More = true
+					}
+					reply(body)
+				}
+				s.serve(liar, q)
+			}
+		}
+	}
+	s.crowd(100, 10*time.Second)
+	withCursor := 0
+	for _, a := range s.crowd(100, time.Second) {
+		if a.Next.After != 0 {
+			withCursor++
+		}
+		// A call goes on to the next page by itself unless this one is unsure.
+		if among(a.Records, records) != len(records) || (a.Next.After != 0 && !a.Unsure) {
+			t.Fatalf("%d records, the cursor %v, and unsure is %t (%v)", len(a.Records), a.Next, a.Unsure, a.Err)
+		}
+	}
+	if withCursor == 0 {
+		t.Error("no answer has a cursor, though those few may be the honest ones")
+	}
+}

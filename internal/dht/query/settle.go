@@ -34,6 +34,7 @@ type draft struct {
 	// skipped are the owners that a first page of a key with many has left to the cursor, and that would have had a place.
 	skipped []*owner
 	// unchecked says that an owner who is left out may have renewed its record, and that the caches could not find out.
+	// It also says that a few of them list owners who could not be settled.
 	unchecked bool
 }
 
@@ -44,6 +45,7 @@ func (t *tally) result(now time.Time) (d draft) {
 	more := frontier < math.MaxUint64 || slices.ContainsFunc(t.witnesses, func(w *witness) bool { return w.more && !w.out && (w.onPage > 0 || t.cached) })
 	var winners []*owner
 	places, reached := 0, t.page.After
+	var passed []*owner
 	for _, o := range t.ranked(now) {
 		if places == limit || len(winners) == 2*limit {
 			more = true // Even if o has only been listed, since nothing beyond the page is asked for.
@@ -65,17 +67,20 @@ func (t *tally) result(now time.Time) (d draft) {
 		case unsure && t.mayBeRenewed(o, now):
 			d.unchecked = true
 		case unsure:
+			passed = append(passed, o)
 			more = true // Liars can bring up such owners until the last round, so a first page leaves them to the cursor.
 			if frontier < math.MaxUint64 {
 				d.skipped = append(d.skipped, o)
 			}
 		case vetoed && first:
-			more = true
+			more, passed = true, append(passed, o)
 		case !first && len(d.open) > 0:
 			places++
 		case o.best.IsZero() && len(o.refused) == 0:
 			holdouts, others := t.sides(o, false, heeded)
-			more = more || holdouts > others
+			if holdouts > others {
+				more, passed = true, append(passed, o)
+			}
 		default:
 			if !o.best.IsZero() {
 				winners = append(winners, o)
@@ -94,8 +99,15 @@ func (t *tally) result(now time.Time) (d draft) {
 	for _, o := range winners {
 		d.versions = append(d.versions, o.best)
 	}
+	common := func(o *owner) bool { return !o.fringe(t.voters()) }
+	onlyFewHaveMore := frontier == math.MaxUint64 && !slices.ContainsFunc(passed, common) && len(d.open) == 0
+	shortFromCaches := t.cached && places > 0 && places < limit && len(winners) < 2*limit
 	switch {
 	case !more:
+	case first && shortFromCaches && onlyFewHaveMore:
+		// The caller gets a cursor, and the call does not follow it. Later pages are seldom cached, so a few lying
+		// caches could otherwise send every reader to the holders.
+		d.unchecked = true
 	case first:
 		d.next = 1
 	case reached == t.page.After && len(d.open) == 0 && frontier == math.MaxUint64 && !t.cached:
