@@ -22,6 +22,8 @@ const (
 	share, offerBytes = 2, 8 << 10
 	// However much more urgent work there is, one turn in fairTurn goes to the less urgent.
 	fairTurn = 8
+	// So many offers take a few seconds of the default cap.
+	mostRushed = 16
 	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
 	waitStep = 5 * time.Minute
 	// New keys wait while the backlog has contacted more than one address in contactGap, after a burst. Some homes'
@@ -132,6 +134,14 @@ func (q *Queue[T]) Lapsing(now time.Time, each time.Duration) bool {
 	return false
 }
 
+// Rushed reports whether a few records are about to lapse, or are brief and have. Those wait for no other work.
+// Many go at the usual pace and in lots, or none would be in time. So do a few that the cap cannot carry for long.
+func (q *Queue[T]) Rushed(now time.Time) bool {
+	soon := now.Add(Deadline)
+	n := q.waiting[lapsing].dueBy(soon, 0, mostRushed+1) + q.waiting[lapsed].dueBy(soon, 0, mostRushed+1)
+	return n > 0 && n <= mostRushed && q.pace.Owed(now) < Deadline/2
+}
+
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
 func (q *Queue[T]) Push(now time.Time, item T, need Need) {
 	t := Turn{urgency: absent, by: now.Truncate(waitStep).UnixMilli(), backoff: need.Backoff, lifetime: need.Lifetime, point: need.Point}
@@ -202,10 +212,17 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	if len(q.waiting[hurried]) > 0 && urgency != ownAddress && (!q.lastHurried || q.running >= window[urgency]) {
 		urgency = hurried
 	}
+	first := urgency == ownAddress
+	if !first && q.Rushed(now) {
+		urgency, first = lapsing, true
+		if q.waiting[lapsed].dueBy(now.Add(Deadline), 0, 1) > 0 {
+			urgency = lapsed // Those that are in time would otherwise keep it lapsed.
+		}
+	}
 	switch owed := q.pace.Owed(now); {
 	case q.Len() == 0 || q.running >= window[urgency]:
 		return item, 0, false
-	case owed > burst && urgency != ownAddress:
+	case owed > burst && !first:
 		return item, owed - burst, false
 	}
 	// One turn in fairTurn is handed down to the next urgency that has anyone waiting, and of those again one in fairTurn.
@@ -286,6 +303,16 @@ func (q *Queue[T]) Contacted(now time.Time, addresses int) {
 func (q *Queue[T]) Done() { q.running-- }
 
 type byTurn[T Item] []T
+
+// dueBy counts those from the ith down that are due by a time. It may stop once it has the most that matter.
+func (h *byTurn[T]) dueBy(by time.Time, i, most int) int {
+	if most <= 0 || i >= len(*h) || (*h)[i].Turn().by > by.UnixMilli() {
+		return 0
+	}
+	n := int((*h)[i].Turn().count)
+	n += h.dueBy(by, 2*i+1, most-n)
+	return n + h.dueBy(by, 2*i+2, most-n)
+}
 
 func (h *byTurn[T]) Len() int { return len(*h) }
 

@@ -185,7 +185,8 @@ func (p *Publisher) holdsBack() bool {
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
 func (p *Publisher) work() {
 	for {
-		if p.backlog.Len() > 0 && p.holdsBack() {
+		rushed := p.backlog.Rushed(p.env.Now())
+		if !rushed && p.backlog.Len() > 0 && p.holdsBack() {
 			p.env.Reset(&p.timer, p.env.Jitter(holdBackFor))
 			return
 		}
@@ -197,7 +198,7 @@ func (p *Publisher) work() {
 			return
 		}
 		e = p.turnTaker(e)
-		if p.goesInLot(e) {
+		if !rushed && p.goesInLot(e) {
 			p.beginLot(e)
 		} else {
 			p.begin(e)
