@@ -185,7 +185,7 @@ type Scope struct {
 }
 
 // Tiers is the highest Scope.Tier. A higher one means the same.
-const Tiers = 5
+const Tiers = 10
 
 // TierBytes returns the limit of a tier, which is from 1 KiB to 256.
 func TierBytes(tier uint8) int { return 256 << (2 * min(tier, Tiers)) }

@@ -179,3 +179,34 @@ func TestAHoardThatOutlastsARoundDoesNotKeepANewcomerFromOtherRecords(t *testing
 		t.Errorf("after %v it lacks %d of 20 records of owners who hold little", took, missing([]holder{h}, records[:20]))
 	}
 }
+
+func TestALibraryAboveTheHighestTierIsRepairedAmongNearlyFullNeighbours(t *testing.T) {
+	t.Parallel()
+	s := newScene(3)
+	s.quota = 22 << 20
+	holders, hoarders := s.settle(s.nodes), s.Scatter(1, rpctest.Anywhere)
+	for i, h := range holders {
+		for _, hoarder := range hoarders {
+			for n := 0; ; n++ {
+				r := hoarder.Sign(keyOf((i+1)<<20|n), 0)
+				h.give(r)
+				if !h.has(r) {
+					break
+				}
+			}
+		}
+	}
+	for _, r := range s.few(500) {
+		for _, h := range holders {
+			h.give(r)
+		}
+	}
+	records := s.library(1000, holders[0])
+	if missing(holders[:1], records) > 0 || !holders[1].server.Tight() {
+		t.Fatalf("there is too much room, or none for %d records", missing(holders[:1], records))
+	}
+	s.Advance(5 * time.Minute)
+	if n := missing(holders, records); n > 0 {
+		t.Errorf("%d of 3,000 copies are missing", n)
+	}
+}

@@ -40,7 +40,7 @@ func (es edits) outdate(held record.Record) bool {
 
 // corrected takes a version that a holder has given in the place of an older one.
 func (ss *sources) corrected(holder keyspace.Point, was, now record.Record) {
-	if now.Edit() == was.Edit() || !ss.r.missed(now.Issued()) || ss.amongSettled() {
+	if !ss.r.missedEdit(was, now) || ss.amongSettled() {
 		return
 	}
 	owner, edited := now.Version().Owner, record.TimeOf(now.Seq())
@@ -52,6 +52,11 @@ func (ss *sources) corrected(holder keyspace.Point, was, now record.Record) {
 			ss.saveDebts()
 		}
 	}
+}
+
+// missedEdit reports whether a version is a later edit than one that the peer holds, from before it fell behind.
+func (r *Repairer) missedEdit(held, given record.Record) bool {
+	return !held.IsZero() && given.Edit() > held.Edit() && r.missed(given.Issued())
 }
 
 func (ss *sources) amongSettled() bool { return ss.r.catchUp.done && ss.footing == amongSettled }
@@ -96,7 +101,11 @@ func (ss *sources) corrects(s *source, point keyspace.Point) bool {
 	if len(s.corrections)+len(ss.passedOn(s)) == 0 || !ss.inDebt(s) {
 		return false
 	}
-	return !slices.ContainsFunc(ss.mended, func(b keyspace.Ball) bool { return b.Has(point) })
+	return !ss.isMended(point)
+}
+
+func (ss *sources) isMended(point keyspace.Point) bool {
+	return slices.ContainsFunc(ss.mended, func(b keyspace.Ball) bool { return b.Has(point) })
 }
 
 // outdates reports whether a source may have later versions of all that the peer would show of a key. One live record
@@ -121,10 +130,31 @@ func (ss *sources) outdated(point keyspace.Point) bool {
 	return slices.ContainsFunc(ss.all, func(s *source) bool { return ss.outdates(s, point) && ss.covers(s, point) })
 }
 
-// noteMended takes a source that has no more to pull. If it has given some and lacks nothing itself, the peer has
-// all edits within its radius. So a liar that was there too gains nothing by holding its copies back.
-func (ss *sources) noteMended(s *source, o Outcome) {
-	if s.given > 0 && o.stayed() && len(ss.mended) < maxSources {
-		ss.mended = append(ss.mended, keyspace.Ball{Centre: s.position, Radius: o.Radius})
+// noteMended takes a neighbour that has no more to pull. If it had what the peer missed and lacks nothing itself, the
+// peer has all edits within its radius. So a liar that was there too gains nothing by holding its copies back.
+func (ss *sources) noteMended(neighbour keyspace.Point, o Outcome) {
+	s := ss.find(neighbour)
+	hadMissed := o.Corrected || (s != nil && !s.lastNews.IsZero())
+	if hadMissed && o.stayed() && len(ss.mended) < maxSources {
+		ss.mended = append(ss.mended, keyspace.Ball{Centre: neighbour, Radius: o.Radius})
+		ss.settleDebts()
 	}
+}
+
+// settleDebts forgets what a source has proved, once others have given all of that. A restart would revive it.
+func (ss *sources) settleDebts() {
+	for _, s := range ss.all {
+		if !ss.inDebt(s) || (s.shares && s.hadMore) {
+			continue
+		}
+		paid := ss.isMended(ss.r.env.Self.Position) || (ss.silent(s) && !ss.undelivered(s))
+		if paid && !slices.ContainsFunc(s.owed, ss.r.wants) {
+			s.offered, s.given, s.count = false, 0, 0
+			s.owed, s.corrections = nil, nil
+		}
+	}
+	if !slices.ContainsFunc(ss.all, ss.inDebt) {
+		ss.corrections = nil
+	}
+	ss.saveDebts()
 }

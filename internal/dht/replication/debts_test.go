@@ -165,14 +165,16 @@ func TestMembersWhoRestartWhileTheHolderIsPausedStayBehind(t *testing.T) {
 
 func TestMembersWhoNeverHeardThePausedHolderDoNotOutvoteThoseWhoDid(t *testing.T) {
 	t.Parallel()
-	w := newRestore(t, 16, 6000)
-	w.Advance(20 * time.Second)
-	w.part(w.old)
-	w.Advance(time.Minute)
-	for i, h := range w.newcomers[:4] {
-		w.newcomers[i] = w.restart(t, h)
+	for _, members := range []int{10, 16} {
+		w := newRestore(t, members, 6000)
+		w.Advance(20 * time.Second)
+		w.part(w.old)
+		w.Advance(time.Minute)
+		for i, h := range w.newcomers[:4] {
+			w.newcomers[i] = w.restart(t, h)
+		}
+		w.watch(t, 8, 2*time.Minute, rightOrUnknown)
 	}
-	w.watch(t, 8, 2*time.Minute, rightOrUnknown)
 }
 
 func TestSettledMembersDenyNothingWhileAHolderIsPausedInAHandOver(t *testing.T) {
@@ -224,4 +226,57 @@ func TestALiarPutsOnlyItsOwnRecordsInDoubt(t *testing.T) {
 			s.expectAbsent(t, home, slowly)
 		})
 	}
+}
+
+func TestALiarsWordHidesNothingOnceAMemberWhoStayedHasGivenTheOneUpdate(t *testing.T) {
+	t.Parallel()
+	s := newScene(10)
+	owner, home := s.Add(1), s.settle(s.nodes[1:])
+	saved := owner.Sign(key, 15*time.Minute)
+	owed := []wire.Listing{{Place: wire.Place{Point: s.point}, Seq: 1}}
+	s.nodes[0].Serve = func(q *rpc.Inquiry) {
+		if _, read := q.Body.(*wire.Get); !read {
+			q.Reply(&wire.Compared{CaughtUp: true, Owing: true, Owed: owed})
+		}
+	}
+	for _, h := range home {
+		h.give(saved)
+		h.give(owner.Sign(keyOf(0), 15*time.Minute))
+	}
+	home[0].give(owner.Sign(keyOf(0), time.Minute))
+	for i := 1; i < len(home); i++ {
+		home[i] = s.restart(t, home[i])
+	}
+	s.Advance(30 * time.Second)
+	if got := s.readAll(home, []record.Key{key})[0]; !got.settled || got.newest != saved {
+		t.Errorf("the lookup came to %+v", *got)
+	}
+}
+
+func TestARestartRevivesNoDebtThatAnotherHolderHasPaid(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 11, 1500)
+	unchanged := w.owner.Sign(keyOf(-1), 20*time.Minute)
+	w.Advance(10 * time.Second)
+	w.newcomers[0].server.Restore(nil)
+	second := w.settle(w.nodes[:1])[0]
+	for _, r := range w.records {
+		second.give(r)
+	}
+	w.newcomers[0] = second
+	w.part(w.old)
+	for _, h := range w.newcomers {
+		h.give(unchanged)
+	}
+	w.newcomers = w.newcomers[1:]
+	w.Advance(6 * time.Minute)
+	if n := missing(w.newcomers, w.records); n > 0 {
+		t.Fatalf("%d copies are missing", n)
+	}
+	w.restartAll(t)
+	w.Advance(30 * time.Second)
+	if got := w.readAll(w.newcomers, []record.Key{keyOf(-1)})[0]; !got.settled || got.newest != unchanged {
+		t.Errorf("the lookup came to %+v", *got)
+	}
+	w.expectAbsent(t, w.newcomers, slowly)
 }

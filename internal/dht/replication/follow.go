@@ -41,13 +41,21 @@ func (ss *sources) called(member keyspace.Point, radius keyspace.Distance, reply
 		s.shares, s.busy = true, true
 		s.mayOweAnywhere()
 	case ok && compared.Owing:
-		ss.hear(member, firstPause).told(compared, radius)
+		ss.told(ss.hear(member, firstPause), compared, radius)
 	}
 }
 
 // told takes what a source owes within a radius of the peer.
-func (s *source) told(compared *wire.Compared, radius keyspace.Distance) {
+func (ss *sources) told(s *source, compared *wire.Compared, radius keyspace.Distance) {
 	s.owes, s.owed, s.where, s.asked = compared.Owing, compared.Owed, compared.Where, radius
+	ss.noteOrigin(s, compared.CaughtUp && !compared.Unsettled)
+}
+
+// noteOrigin tells a holder of what the peer has missed from the many who only pass that on.
+func (ss *sources) noteOrigin(s *source, stayed bool) {
+	if (stayed && ss.inDebt(s)) || ss.owesMuch(s) {
+		s.origin, ss.knowsOrigin = true, true
+	}
 }
 
 func (s *source) mayOweAnywhere() { s.owes, s.where = true, wire.Filter{} }
@@ -73,15 +81,15 @@ func (ss *sources) unfinished(neighbour keyspace.Point, o Outcome) {
 	s := ss.hear(neighbour, firstPause)
 	s.shares, s.radius = true, o.Radius
 	if o.Compared {
-		s.count, s.counted, s.stayed = o.Count, o.Asked, o.stayed()
+		s.count, s.counted = o.Count, o.Asked
+		ss.noteOrigin(s, o.stayed())
 	}
 }
 
 // finished takes a neighbour with which a session has ended and left nothing.
-func (ss *sources) finished(neighbour keyspace.Point, o Outcome) {
+func (ss *sources) finished(neighbour keyspace.Point) {
 	if s := ss.find(neighbour); s != nil {
 		s.shares = false
-		ss.noteMended(s, o)
 	}
 }
 
@@ -198,7 +206,7 @@ func (ss *sources) ask(s *source) {
 		default:
 			s.heard, s.misses = r.env.Now(), 0
 			s.shares, s.radius = s.shares && shares(compared), compared.Radius
-			s.told(compared, radius)
+			ss.told(s, compared, radius)
 			more := s.shares || ss.owesMissed(s)
 			s.filler = s.filler && more
 		}

@@ -76,6 +76,7 @@ func (r *Repairer) noteLost() {
 	case lost && r.lostSince.IsZero():
 		r.setLost(r.catchUp.started)
 	case !lost && !r.lostSince.IsZero():
+		r.pioneer = true
 		r.setLost(time.Time{})
 	}
 }

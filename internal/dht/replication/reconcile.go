@@ -23,7 +23,8 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 		i := slices.Index(r.reconciling, with.Position)
 		r.reconciling = slices.Delete(r.reconciling, i, i+1)
 		if o.Answered && !o.cutShort() && !o.PutOff {
-			r.sources.finished(with.Position, o)
+			r.sources.finished(with.Position)
+			r.sources.noteMended(with.Position, o)
 			r.catchUp.gap.noteCompared(with.Position, o)
 		}
 		if o.Compared && !o.Rootless && o.Whole() {
@@ -39,7 +40,7 @@ func (r *Repairer) reconcile(with wire.Contact, patient bool, done func(Outcome)
 			end(all)
 			return
 		}
-		r.drive(with, r.newSession(with, uint8(1+r.env.Rand.IntN(wire.Tiers)), patient), func(o Outcome) {
+		r.drive(with, r.newSession(with, uint8(1+r.env.Rand.IntN(r.server.Tiers())), patient), func(o Outcome) {
 			end(all.followedBy(o))
 		})
 	})
@@ -136,10 +137,14 @@ func (r *Repairer) takePulled(s *Session, asked *wire.Pull, pulled *wire.Pulled,
 	var last wire.Place
 	news, room := 0, true
 	for i := range pulled.Copies {
-		place, fresh, err := r.hold(&pulled.Copies[i], from)
-		if last = place; fresh {
+		c := &pulled.Copies[i]
+		was, _ := r.server.Get(c.Record.Key().Point(r.env.Network, c.Home), c.Record.Version().Owner)
+		place, fresh, err := r.hold(c, from)
+		last = place
+		if fresh {
 			news++
-		} else if held, _ := r.server.Get(place.Point, place.Owner); !held.Record.IsZero() && held.Record.Seq() > pulled.Copies[i].Record.Seq() {
+			s.outcome.Corrected = s.outcome.Corrected || r.missedEdit(was.Record, c.Record)
+		} else if !was.Record.IsZero() && was.Record.Seq() > c.Record.Seq() {
 			s.Outdated()
 		}
 		room = room && !errors.Is(err, storage.ErrFull) && !errors.Is(err, disk.ErrFailed)

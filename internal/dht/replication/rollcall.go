@@ -95,7 +95,7 @@ func (r *Repairer) takeEmptyHanded(this *round, with wire.Contact, reply *wire.P
 	if a == nil || a.tries > 0 || r.catchUp.round != this {
 		return
 	}
-	r.sources.finished(with.Position, Outcome{})
+	r.sources.finished(with.Position)
 	r.takeOutcome(this, a, Outcome{
 		Answered: true, Compared: true, Radius: compared.Radius,
 		CaughtUp: compared.CaughtUp, Rootless: compared.Rootless, Unsettled: compared.Unsettled,

@@ -72,6 +72,8 @@ type sources struct {
 	// corrections are those that anyone has brought, and mended is where the peer has had them all. See debts.go.
 	corrections edits
 	mended      []keyspace.Ball
+	// knowsOrigin says that some source has been one since the peer fell behind.
+	knowsOrigin bool
 	// savedDebts is as the disk has it.
 	savedDebts string
 }
@@ -85,8 +87,8 @@ type source struct {
 	count   int
 	counted keyspace.Distance
 	hadMore bool
-	// stayed says that it then lacked nothing itself.
-	stayed bool
+	// origin is explained at noteOrigin.
+	origin bool
 	// owed are some of the versions that it last said it had to hand over.
 	owed []wire.Listing
 	// where passes the points of all of them, as far from the peer as it was asked about.
@@ -208,10 +210,7 @@ func (ss *sources) tick() {
 	if shared {
 		ss.spend(&ss.rationed)
 	}
-	if !slices.ContainsFunc(ss.all, ss.inDebt) {
-		ss.corrections = nil
-	}
-	ss.saveDebts()
+	ss.settleDebts()
 }
 
 // neededSinceStart reports whether an original source is still believed for the sake of the peer's start.
@@ -251,14 +250,14 @@ func (ss *sources) byMerit(a, b *source) int {
 	// Members who lag pass records on to each other, and soon give more than the holder who has them all.
 	rest := func(s *source) int {
 		switch {
-		case ss.missed(s):
+		case s.origin && ss.missed(s):
 			return math.MaxInt
-		case s.stayed && ss.corrects(s, ss.r.env.Self.Position):
+		case s.origin && ss.inDebt(s), ss.silent(s) && ss.missed(s):
 			return math.MaxInt - 1
 		case !ss.r.lags() || !ss.fills(s):
 			return 0
 		case s.offered || s.count == 0: // It is handing over, or has been too busy to say how many it has.
-			return math.MaxInt - 1
+			return math.MaxInt - 2
 		}
 		return s.count
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -19,17 +20,26 @@ func (o Outcome) stayed() bool { return o.CaughtUp && !o.Unsettled }
 // forgot reports whether the neighbour has said that it may have signed for records which it lacks.
 func (o Outcome) forgot() bool { return o.Rootless && o.Unsettled }
 
+// manyForgetful is more members than lose their disks together by chance.
+const manyForgetful = 3
+
 // A gap is the members who may have saved records that the peer could not copy.
 type gap struct {
 	unheard, forgetful []keyspace.Point
+	// quorum is how many of them it takes for a doubt.
+	quorum int
 	// lapses is when all of the unheard will have, but for those who run. Others can reach them, or they lie.
 	lapses time.Time
 }
 
 // gapAfter returns what a round has left, which is nothing if one who has stayed took part.
 func (r *Repairer) gapAfter(this *round) gap {
-	g := gap{lapses: r.env.Now().Add(membership.Lifetime)}
+	g := gap{quorum: record.Quorum, lapses: r.env.Now().Add(membership.Lifetime)}
+	compared := 0
 	for _, a := range this.neighbours {
+		if a.Compared {
+			compared++
+		}
 		switch {
 		case a.stayed():
 			return gap{}
@@ -38,6 +48,10 @@ func (r *Repairer) gapAfter(this *round) gap {
 		case a.forgot():
 			g.forgetful = append(g.forgetful, a.with.Position)
 		}
+	}
+	// If more have forgotten than liars explain, the rest may be on old disks without knowing it.
+	if len(g.forgetful) >= manyForgetful && float64(len(g.forgetful)) >= rpc.Plenty*float64(compared) {
+		g.quorum = manyForgetful
 	}
 	if r.forgot {
 		g.forgetful = append(g.forgetful, r.env.Self.Position)
@@ -75,5 +89,5 @@ func (r *Repairer) quorumUnheard(ball keyspace.Ball) bool {
 			n++
 		}
 	}
-	return awaited && n >= record.Quorum
+	return awaited && n >= g.quorum
 }

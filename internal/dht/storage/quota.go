@@ -142,6 +142,17 @@ func (s *Store) affords(c *Copy, more int) bool {
 	return share > 0 && more < c.cost() && little
 }
 
+// Tiers returns how many tiers it takes to cover every owner that there is room for, and at least leastTiers. Higher
+// ones would have the hoards in them.
+func (s *Store) Tiers() int {
+	const leastTiers = 5
+	tier := uint8(leastTiers)
+	for tier < wire.Tiers && int64(wire.TierBytes(tier)) < s.ledger.share(0) {
+		tier++
+	}
+	return int(tier)
+}
+
 // inTier reports whether p holds little enough for a tier of a wire.Scope.
 func (s *Store) inTier(p payer, tier uint8) bool {
 	return tier == 0 || s.holdsAtMost(p, tier)
