@@ -33,7 +33,7 @@ A first draft doubted a key if any of its records was outdated. A liar could the
 
 ## The price
 
-If the holder never comes back, that owner's unchanged records time out until they are renewed or the holder has lapsed, which takes 20 to 32 minutes. So do keys without records. Before, both were answered, wrongly for the keys that had changed.
+If the holder never comes back, that owner's records from before its latest missed edit time out until they are renewed or the holder has lapsed, which takes 20 to 32 minutes. So do keys without records. Before, both were answered, wrongly for the keys that had changed.
 A liar can pose as such a holder once for each time that most of a home restarts.
 
 **The timers are not gone.** I had hoped to replace them. They are what bounds a claim that nothing proves, and the tests of liars in `strangers_test.go` hold each to its length. The new rule begins where they end.

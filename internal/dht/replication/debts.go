@@ -20,15 +20,15 @@ import (
 // maxOutdated bounds the owners in one set of corrections. Those with many records are the likeliest to come first.
 const maxOutdated = 512
 
-// edits has the date of each owner's earliest edit that has replaced a copy of the peer's.
+// edits has the date of each owner's latest edit that has replaced a copy of the peer's.
 type edits map[record.Tag]time.Time
 
 func (es *edits) add(owner record.Tag, edited time.Time) {
 	if *es == nil {
 		*es = edits{}
 	}
-	earliest, known := (*es)[owner]
-	if edited.Before(earliest) || (!known && len(*es) < maxOutdated) {
+	latest, known := (*es)[owner]
+	if edited.After(latest) && (known || len(*es) < maxOutdated) {
 		(*es)[owner] = edited
 	}
 }

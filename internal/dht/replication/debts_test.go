@@ -280,3 +280,25 @@ func TestARestartRevivesNoDebtThatAnotherHolderHasPaid(t *testing.T) {
 	}
 	w.expectAbsent(t, w.newcomers, slowly)
 }
+
+func TestAnUpdateFromALaterBackupEndsNoDoubt(t *testing.T) {
+	t.Parallel()
+	w := newRestore(t, 10, 4000)
+	for i := 4000; i < 6000; i++ {
+		w.old.give(w.owner.Sign(keyOf(i), 16*time.Minute))
+		earlier := w.owner.Sign(keyOf(i), 20*time.Minute)
+		for _, h := range w.newcomers {
+			h.give(earlier)
+		}
+	}
+	w.Advance(30 * time.Second)
+	w.part(w.old)
+	w.records = w.owed()[:8]
+	for _, r := range w.records {
+		between := w.owner.Sign(r.Key(), 15*time.Minute)
+		for _, h := range w.newcomers {
+			h.give(between)
+		}
+	}
+	w.watch(t, 8, 0, rightOrUnknown)
+}
