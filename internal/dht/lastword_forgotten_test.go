@@ -216,3 +216,43 @@ func (n *node) valuesOf(key record.Key) (values []byte) {
 	}
 	return values
 }
+
+func TestARestoreBesideOneMemberWhoMissedAWordDoesNotOutrankIt(t *testing.T) {
+	for _, missed := range []record.Writer{record.User, record.Tracker} {
+		t.Run("", func(t *testing.T) {
+			s := newStage(t)
+			s.owner = s.nodes[0]
+			sleeper, others, offer := s.nodes[1], s.nodes[2:12], offerAt(0, elsewhere, 1)
+			announce := func() { s.owner.lease(content(0), record.Tracker, leaseAt(2, day)) }
+			if missed == record.Tracker {
+				s.owner.save(offer)
+				s.skip(10 * day)
+			}
+			backup := s.owner.backup()
+			sleeper.stop()
+			if offer.Lifetime = day; missed == record.User {
+				s.owner.save(offer)
+			} else {
+				announce()
+			}
+			s.run(time.Minute)
+			kill(append([]*node{s.owner}, others...))
+			s.run(time.Hour)
+			s.owner.restartOn(backup)
+			sleeper.start()
+			if s.run(20 * time.Second); missed == record.User {
+				announce()
+			}
+			s.run(time.Minute)
+			s.owner.stop()
+			for _, n := range others {
+				n.start()
+			}
+			s.run(3 * time.Minute)
+			want := map[record.Writer]byte{record.User: 1, record.Tracker: 2}[missed]
+			if got := s.reader.ports(content(0)); !slices.Contains(got, want) {
+				t.Errorf("readers get the ports %v", got)
+			}
+		})
+	}
+}

@@ -33,8 +33,8 @@ type Setting struct {
 	// IPs are zero while the owner does not know its address.
 	IPs         record.IPs
 	MaxLifetime time.Duration
-	// Unconfirmed says that holders may have an offer of the user's that the row lacks.
-	Unconfirmed bool
+	// Confirmed says that no holder has an offer of the user's that the row lacks, not even beyond a partition.
+	Confirmed bool
 	// Permit is asked about each source that is not empty.
 	Permit func(source string) Permit
 }

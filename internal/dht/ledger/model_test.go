@@ -73,9 +73,6 @@ type call struct {
 	together bool
 	// unprotected says that all holders have dropped it in due course, so that a backup may undo it.
 	unprotected bool
-	// unheardOf says that a program's later word has been saved beyond a partition, where neither the owner's disk nor any
-	// holder knew of this one. To the owner that is the same as if this one had expired.
-	unheardOf bool
 	// plainEnds is when its last plain version expires. That does not tell a disk without any offer to renew it.
 	plainEnds time.Time
 }
@@ -221,7 +218,7 @@ func (m *model) load(from image) {
 }
 
 func (m *model) setting() Setting {
-	return Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime, Unconfirmed: !m.confirmed}
+	return Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime, Confirmed: m.confirmed && m.healed}
 }
 
 // say gives a word, which offers nothing if it has no lifetime.
@@ -353,11 +350,6 @@ func (m *model) sign() {
 		panic(err)
 	}
 	m.row.Sign(version, s)
-	for _, c := range m.calls {
-		known := max(version.Edits()[record.User], version.Edits()[record.Everyone]) >= record.Millis(c.at)
-		byProgram := m.row.LastWriter() > record.User && m.row.lastEdit() > record.Millis(c.at)
-		c.unheardOf = c.unheardOf || (!m.healed && m.confirmed && byProgram && !known)
-	}
 }
 
 func (m *model) offer(version record.Record) (news bool) {
@@ -399,7 +391,7 @@ func (m *model) last(writer record.Writer) *call {
 }
 
 // judge returns what is wrong with the version that readers get. If the owner has been off since the network healed,
-// only the user's word is promised, and only for two weeks.
+// only the user's word is promised, and only for a week.
 func (m *model) judge(r record.Record, ownerOff bool) string {
 	// An owner whose disk has nothing left under the key takes no more part than one that is off.
 	ownerOff = ownerOff || !m.row.Guards(m.now)
@@ -408,7 +400,7 @@ func (m *model) judge(r record.Record, ownerOff bool) string {
 	}
 	for writer := record.User; writer < record.Writers; writer++ {
 		want, got := m.last(writer), portIn(r, writer)
-		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= record.MaxLag)) {
+		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= programLag)) {
 			continue
 		}
 		if m.mayBeUndone(want) {
@@ -435,7 +427,7 @@ func (m *model) mayBeUndone(c *call) bool {
 	return m.restored && (c.unprotected || (m.skewed && !c.together))
 }
 
-// mayLapse reports whether an offer may be missing because nobody has been there to renew or recall it, or because it is a lease
+// mayLapse reports whether an offer may be missing because nobody has been there to renew it, or because it is a lease
 // that the owner knows only from a record, and has moved since.
 func (m *model) mayLapse(c *call, ownerOff bool) bool {
 	if m.lostOffer && !c.plainEnds.IsZero() && !m.now.Before(c.plainEnds) {
@@ -443,7 +435,7 @@ func (m *model) mayLapse(c *call, ownerOff bool) bool {
 	}
 	expired := !m.sides[0].held.IsZero() && !m.now.Before(m.sides[0].held.Expires())
 	return (c.until.IsZero() && ownerOff && (expired || m.sides[0].held.IsZero())) ||
-		(c.writer > record.User && m.restored && m.moved) || (ownerOff && c.unheardOf)
+		(c.writer > record.User && m.restored && m.moved)
 }
 
 func portIn(r record.Record, writer record.Writer) byte {

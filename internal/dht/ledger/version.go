@@ -8,6 +8,10 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
+// programLag is how far behind its time a program's word ranks, unless it is sure to be the last word of all. So it
+// outranks any renewal of what came long before, but nothing that the user has said lately and the owner has forgotten.
+const programLag = record.MaxLag / 2
+
 // A Task is what a row is in need of.
 type Task uint8
 
@@ -247,16 +251,14 @@ func (r *Row) nextSeq(s Setting) uint64 {
 	return max(record.SeqOf(edit, uint64(since/time.Second)), r.Top+1)
 }
 
-// rank returns the latest edit among the words that count for the next version's number.
-//
-// A program's word must outrank all that came before it, since readers may remember a number that the disk and the
-// holders have forgotten. But it must not outrank an offer of the user's that holders still have, nor carry one from a
-// backup above that.
+// rank returns the edit that the words call for.
 func (r *Row) rank(s Setting) uint64 {
-	if s.Unconfirmed || r.userOffers(s) {
-		return max(r.Word(record.User).Edit, r.Word(record.Everyone).Edit)
+	// Readers may remember a number that both the disk and the holders have forgotten.
+	if s.Confirmed && !r.userOffers(s) {
+		return r.lastEdit()
 	}
-	return r.lastEdit()
+	lagging := record.Millis(time.UnixMilli(int64(r.lastEdit())).Add(-programLag))
+	return max(r.Word(record.User).Edit, r.Word(record.Everyone).Edit, lagging)
 }
 
 func (r *Row) userOffers(s Setting) bool {
@@ -338,8 +340,8 @@ func (r *Row) OverAt() time.Time {
 	return over.Add(network.Skew)
 }
 
-// TopMattersUntil returns until when a word in a new row would rank below r's Top, which readers remember.
-func (r *Row) TopMattersUntil() time.Time { return record.TimeOf(r.Top).Add(network.Skew) }
+// TopMattersUntil returns until when a program's word in a new row could rank below r's Top, which readers remember.
+func (r *Row) TopMattersUntil() time.Time { return record.TimeOf(r.Top).Add(programLag + network.Skew) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 

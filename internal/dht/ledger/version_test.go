@@ -57,17 +57,3 @@ func save(t *testing.T, row *Row) record.Record {
 	row.Reach(version, Saved, upgrade)
 	return version
 }
-
-func TestARenewalOnABackupOutranksTheProgramsWordThatReadersHaveSeenSince(t *testing.T) {
-	var row Row
-	row.Say(record.User, []Offer{{Lifetime: time.Hour, Renew: true}}, Date{Time: then.Add(-240 * time.Hour), Agreed: true})
-	save(t, &row)
-	backup := row
-	lease := Offer{Addresses: [][]byte{blank}, Lifetime: time.Hour, Until: upgrade.Now.Add(time.Hour).UnixMilli()}
-	row.Say(record.Tracker, []Offer{lease}, Date{Time: upgrade.Now, Agreed: true})
-	seen, later := save(t, &row), upgrade
-	later.Now = seen.Keep().Add(time.Hour)
-	if backup.Draft(later, later.Now).Seq <= seen.Seq() {
-		t.Error("those readers refuse it, and no holder can tell the owner")
-	}
-}

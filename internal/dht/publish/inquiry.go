@@ -172,3 +172,11 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 func (p *Publisher) knowsOthers() bool {
 	return p.Finder.Link != nil && p.Finder.Link.CutOff(p.env.Now().Add(time.Second)) // Nobody has replied since then.
 }
+
+// hearsNetwork reports whether the members who answer can save a record, and those who are silent or have lately lapsed
+// are too few to have saved one among themselves.
+func (p *Publisher) hearsNetwork() bool {
+	size := p.Finder.Directory.Size()
+	lately, _ := p.Finder.Directory.LatelySize()
+	return size >= record.Quorum && lately <= size && 1-p.Finder.Endpoint.Gauge.ResponseRate() < rpc.Plenty
+}

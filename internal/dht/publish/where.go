@@ -79,7 +79,7 @@ func withAll(sources, more []string) []string {
 // settingFor is setting for one entry. Whatever the peer signs has only the IPs that it may tell of.
 func (p *Publisher) settingFor(e *entry) ledger.Setting {
 	s := p.setting()
-	s.Unconfirmed = e.confirmation >= unconfirmed && e.key.Kind == record.Provider
+	s.Confirmed = e.key.Kind != record.Provider || (e.confirmation < unconfirmed && p.hearsNetwork())
 	own := s.IPs
 	s.IPs = p.PublicIPs()
 	p.heldBack = p.heldBack || s.IPs != own
