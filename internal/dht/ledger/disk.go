@@ -101,11 +101,14 @@ func decodeJSON(text string) (r Row, attacked bool, err error) {
 	return r, s.Attacked, err
 }
 
-// Inherit returns what another identity can take over of r: the user's offer, if that is still to be made or renewed.
+// Inherit returns what another identity can take over of r: the user's offer, if that is still to be made or renewed,
+// or else the user's withdrawal, which the first identity may have yet to send if it comes back.
 func (r *Row) Inherit() Row {
 	heir := Row{Label: r.Label}
 	if _, renewed := r.renewedOffer(); renewed || r.unbegun() {
 		heir.Words, heir.Owed = []Word{r.Word(record.User)}, true
+	} else if w := r.Word(record.Everyone); w.Edit > 0 {
+		heir.Words, heir.Owed = []Word{w}, true
 	}
 	return heir
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A new identity erased the rows under keys that it could not sign for.
 
-**Fix.** It leaves the rows of pointers on disk as they are, also when it compacts the store.
+**Fix.** It leaves the rows of pointers on disk as they are, also when it compacts the store. It also takes over withdrawals, since one that was still waiting was lost in the same way.
 
 **Cost.** Those rows stay for good if the old identity never returns.
 
-**Test.** `TestPointersOutlastAStartUnderAnotherIdentity`.
+**Tests.** `TestPointersOutlastAStartUnderAnotherIdentity` and `TestAWithdrawalThatWasWaitingOutlastsAStartUnderAnotherIdentity`.
