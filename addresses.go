@@ -19,3 +19,6 @@ func (n *Node) PublicAddresses() (public []PublicAddress) {
 // RecheckAddresses has n ask its peers at once where they see it, as is worth doing when a VPN has come or gone.
 // It does not wait for their answers.
 func (n *Node) RecheckAddresses() { n.driver.RecheckAddresses() }
+
+// Interface returns that of n's [Config].
+func (n *Node) Interface() string { return n.device }

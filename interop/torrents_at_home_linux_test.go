@@ -53,6 +53,9 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"two communities":                   twoCommunities,
 		"the guide's flags for aria2":       aria2AsTheGuideSays,
 		"a stranger fills the tracker":      strangerFillsTheTracker,
+		"forgeries through qBittorrent":     forgeries("qBittorrent", 6881),
+		"forgeries through Transmission":    forgeries("Transmission", 51413),
+		"forgeries through aria2":           forgeries("aria2", 6882),
 		"a stranger on the LAN":             strangerOnTheLAN,
 		"the README's example":              readmeExample,
 	} {

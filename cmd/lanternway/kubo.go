@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -142,11 +143,16 @@ func hasRepo() bool {
 }
 
 func (k kubo) run(ctx context.Context, input string, args ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
 	cmd := exec.CommandContext(ctx, string(k), args...)
 	cmd.Stdin = strings.NewReader(input)
 	output, err := cmd.Output()
 	failure, ran := errors.AsType[*exec.ExitError](err)
 	switch {
+	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
+		err = fmt.Errorf("%s %s has not answered in time, so Kubo may be paused, busy or stuck", k, args[0])
+		return nil, hintedError{err, "it is safe to run this again"}
 	case ran && !hasRepo():
 		return nil, errNoRepo
 	case ran:

@@ -231,3 +231,22 @@ func TestAHostOnLoopbackIsNotToldThatItCanBeFound(t *testing.T) {
 		}
 	})
 }
+
+func TestABadCallLeavesALeaseAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{}
+		book := leasetest.New(t, node)
+		rt := routerOn(t, node, book)
+		key, _ := parseCID(rawCID)
+		const cid, moved = `"` + rawCID + `"`, `"/ip4/192.0.2.9/tcp/2"`
+		ask(rt, "PUT", "providers/", "", provideBody(kubo, cid, `"/ip4/192.0.2.9/tcp/1"`))
+		for _, bad := range []string{
+			provideBody(kubo, cid+`,"no CID"`, moved), provideBody(kubo, cid, moved+`,"no address"`),
+			strings.Replace(provideBody(kubo, cid, moved), "tcp/2", "tcp/3", 1),
+		} {
+			if code := ask(rt, "PUT", "providers/", "", bad).Code; code == 200 || book.Says(key) != "[/ip4/192.0.2.9/tcp/1/p2p/"+kubo+"]" {
+				t.Errorf("%s gets %d, and leaves %s", bad, code, book.Says(key))
+			}
+		}
+	})
+}

@@ -23,7 +23,7 @@ func Embedded(node *lanternway.Node) *Router { return New(node, lease.Of(node), 
 
 type ownProcess struct{ node *lanternway.Node }
 
-func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node, "") }
+func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node, p.node.Interface()) }
 
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }

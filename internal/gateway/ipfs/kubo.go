@@ -94,6 +94,9 @@ func (rt *Router) AttachKubo(ctx context.Context, k Kubo) (map[string]any, error
 	if !k.API.Addr().IsLoopback() || k.API.Port() == 0 {
 		return nil, invalid("Kubo's RPC API must be at a fixed port on loopback, such as 127.0.0.1:5001")
 	}
+	if _, err := parseAddresses(k.Relays); err != nil {
+		return nil, err
+	}
 	rt.attached.changing.Lock()
 	defer rt.attached.changing.Unlock()
 	k.ID, k.OwnRelays = id.String(), rt.attached.get().usersAmong(k.Relays)

@@ -26,12 +26,12 @@ func parseCID(s string) (lanternway.Key, error) {
 	return lanternway.KeyFromMultihash(c.Hash())
 }
 
-// A provide may name maxAddresses, of maxAddressLength each. That is room for Kubo on a hundred interfaces.
+// A call may name maxAddresses, of maxAddressLength each. That is room for Kubo on a hundred interfaces.
 const maxAddresses, maxAddressLength = 1000, 1024
 
 func parseAddresses(texts []string) ([]multiaddr.Multiaddr, error) {
 	if len(texts) > maxAddresses {
-		return nil, invalid("a provide may have at most %d addresses", maxAddresses)
+		return nil, invalid("a call may have at most %d addresses", maxAddresses)
 	}
 	var addresses []multiaddr.Multiaddr
 	for _, text := range texts {
@@ -40,7 +40,7 @@ func parseAddresses(texts []string) ([]multiaddr.Multiaddr, error) {
 		}
 		a, err := multiaddr.NewMultiaddr(text)
 		if err != nil {
-			return nil, invalid("the payload: %.200v", err)
+			return nil, invalid("%.80q is not a multiaddr", text)
 		}
 		addresses = append(addresses, a)
 	}

@@ -80,6 +80,8 @@ type Lease struct {
 	Addresses []multiaddr.Multiaddr `json:"addresses"`
 	// Partial says that the program has only some of the content.
 	Partial bool `json:"partial,omitempty"`
+	// Public says that a torrent has been announced to a URL which is not for one that may be private.
+	Public bool `json:"-"`
 	// Lifetime does not count the time for which the machine sleeps. It may be longer than a record's.
 	Lifetime time.Duration `json:"lifetime"`
 	// Slack spares a publish: a lease that the program has already will do, if it
@@ -111,6 +113,8 @@ type Held struct {
 
 	// round is that of [Table.EndSilent] in which the program last asked. It is 0 after a restart.
 	round int32
+	// quiet counts the rounds of silence before that one, which outlast a restart.
+	quiet int32
 	// stopped is when the program ended a lease that lingers, as in [Table.ReleaseSoon], in Unix milliseconds.
 	stopped int64
 }
@@ -141,6 +145,8 @@ type (
 		Age       time.Duration `json:"age,omitempty"`
 		Inherited bool          `json:"inherited,omitempty"`
 		Stopped   int64         `json:"stopped,omitempty"`
+		Quiet     int32         `json:"quiet,omitempty"`
+		Public    bool          `json:"public,omitempty"`
 	}
 	memo struct {
 		standing Standing
@@ -151,7 +157,7 @@ type (
 
 func offersOf(leases []Held) (offers []ledger.Offer) {
 	for _, h := range leases {
-		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped}
+		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public}
 		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
@@ -177,6 +183,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 			Key: key, Until: time.UnixMilli(o.Until), Carried: o.Carried, Standing: m.standing, Inherited: n.Inherited,
 		}
 		h.Since, h.round, h.stopped = h.heard().Add(-n.Age), m.round, n.Stopped
+		h.quiet, h.Public = n.Quiet, n.Public
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

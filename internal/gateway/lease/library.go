@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math/bits"
 	"strings"
 	"time"
 
@@ -65,7 +66,7 @@ func (t *Table) ReleaseSoon(key lanternway.Key, client string, place uint64) (fo
 }
 
 // EndSilent ends the long leases that have not been asked for in a Silence, or have stayed stopped, until ctx ends.
-// A start begins the Silence anew.
+// An announce is noted only in memory, so a start begins the Silence anew, but for what keepSilence has written.
 func (t *Table) EndSilent(ctx context.Context) {
 	for rounds := time.Tick(roundTime); ; {
 		select {
@@ -76,20 +77,48 @@ func (t *Table) EndSilent(ctx context.Context) {
 		round := t.round.Add(1)
 		isSilent := func(o ledger.Offer, now time.Time) bool {
 			m, _ := o.Memo.(memo)
-			isOver := time.Duration(round-m.round)*roundTime > Silence || hasStayedStopped(o, now)
+			n := endingIn(o)
+			hasStayedStopped := n.Stopped != 0 && now.Sub(time.UnixMilli(n.Stopped)).Abs() > restartTime
+			isOver := time.Duration(round-m.round+n.Quiet)*roundTime > Silence || hasStayedStopped
 			return o.Lifetime > AnnounceLifetime && o.Live(now) && isOver
 		}
 		if t.keys(Tracker) > 0 {
 			t.visit(Tracker, isSilent, func(b ledger.Book, key record.Key, _ time.Time) {
 				endOffers(b, key, Tracker, isSilent)
 			})
+			t.keepSilence(round)
 		}
 	}
 }
 
-func hasStayedStopped(o ledger.Offer, now time.Time) bool {
-	var n note
-	// Few notes have a stop, and to decode all of a library's would hold the node up.
-	return strings.Contains(o.Note, `"stopped":`) && json.Unmarshal([]byte(o.Note), &n) == nil &&
-		now.Sub(time.UnixMilli(n.Stopped)).Abs() > restartTime
+// keepSilence writes down for how long the clients have been silent that have not been heard since the start. It does
+// so each time that the rounds have doubled, so that at least half of a run counts after the next start.
+func (t *Table) keepSilence(round int32) {
+	if round < 2 || bits.OnesCount32(uint32(round)) > 1 {
+		return
+	}
+	isUnheard := func(o ledger.Offer, now time.Time) bool {
+		_, isHeard := t.heard.Load(o.Client)
+		return o.Lifetime > AnnounceLifetime && o.Live(now) && !isHeard
+	}
+	t.visit(Tracker, isUnheard, func(b ledger.Book, key record.Key, now time.Time) {
+		leases := leasesIn(b.Row(key), Tracker)
+		for i, o := range offersOf(leases) {
+			if h := &leases[i]; isUnheard(o, now) {
+				h.quiet, h.round = h.quiet+round-h.round, round
+			}
+		}
+		if len(leases) > 0 {
+			_ = b.Change(key, func(row *ledger.Row, _ ledger.Date) { row.Amend(record.Tracker, offersOf(leases)) })
+		}
+	})
+}
+
+// endingIn returns a lease's note if that has a stop or a silence. Few do, and to decode all of a library's would hold
+// the node up.
+func endingIn(o ledger.Offer) (n note) {
+	if strings.Contains(o.Note, `"stopped":`) || strings.Contains(o.Note, `"quiet":`) {
+		_ = json.Unmarshal([]byte(o.Note), &n) // A damaged note says nothing.
+	}
+	return n
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type Table struct {
 	census census
 	// round counts those of EndSilent.
 	round atomic.Int32
+	// heard has the clients that have asked for a long lease since the start.
+	heard sync.Map
 }
 
 // Of returns node's leases.
@@ -82,8 +85,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 				if b.Settled(recordKey(key)) {
 					outcome = nil
 				}
-				if old.At != l.At || old.Program != l.Program || old.stopped != 0 {
-					amend(b, old, func(h *Held) { h.At, h.Program, h.stopped = l.At, l.Program, 0 })
+				isNews := old.At != l.At || old.Program != l.Program || old.Public != l.Public
+				if isNews || old.stopped != 0 || old.quiet != 0 {
+					amend(b, old, func(h *Held) { h.At, h.Program, h.Public, h.stopped, h.quiet = l.At, l.Program, l.Public, 0, 0 })
 				}
 				return
 			}
@@ -98,6 +102,9 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 		return nil, 0, err
 	}
 	t.census.note(l.Source)
+	if l.isLong() {
+		t.heard.Store(l.Client, true)
+	}
 	return outcome, age, nil
 }
 

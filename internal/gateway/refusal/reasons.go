@@ -24,6 +24,9 @@ var ErrMayBePrivate = errors.New(
 var ErrNoPort = errors.New(
 	"this client takes no connections, as behind a proxy, so the node will not publish its address for it")
 
+// ErrNotHeld is why an announce is not published that its own client has disproved.
+var ErrNotHeld = errors.New("the client takes no peers for this torrent, so a stranger may have forged the announce")
+
 // reasons are tried in order, and the last takes every other error.
 var reasons = []struct {
 	err error
@@ -45,6 +48,9 @@ var reasons = []struct {
 	}},
 	{ErrNoPort, false, Reason{
 		"no-port", "It still gets peers. To be found as well, it must listen at a port, without a proxy.",
+	}},
+	{ErrNotHeld, false, Reason{
+		"not-held", "If the torrent is yours, raise its limit on connections, and have the client announce it again.",
 	}},
 	{ErrMayBePrivate, false, Reason{"may-be-private", `Run "lanternway attach" again.`}},
 	{door.ErrToken, false, Reason{"token", "If the program is yours, give it the token from the node's token file."}},

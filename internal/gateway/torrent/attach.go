@@ -237,6 +237,18 @@ func newHTTP() *http.Client {
 	return &http.Client{Transport: new(http.Transport), Jar: jar, Timeout: time.Minute}
 }
 
+func send(c *http.Client, r *http.Request) (*http.Response, error) {
+	response, err := c.Do(r)
+	return response, explainSilence(r, err)
+}
+
+func explainSilence(r *http.Request, err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the client at %s has not answered in time, so it may be paused, busy or stuck", r.URL.Host)
+	}
+	return err
+}
+
 // maxReason is more than a client's page about a refusal has.
 const maxReason = 4 << 10
 
@@ -251,7 +263,7 @@ func readReply(response *http.Response, reply any) error {
 	reason = strings.TrimSuffix(reason, http.StatusText(response.StatusCode))
 	switch status := response.StatusCode; {
 	case err != nil:
-		return err
+		return explainSilence(response.Request, err)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden && reason == "":
 		return ErrLogin
 	case status == http.StatusForbidden, status == http.StatusMisdirectedRequest:

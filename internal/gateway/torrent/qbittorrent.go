@@ -97,7 +97,7 @@ func (q *qBittorrent) call(ctx context.Context, method string, form url.Values, 
 		return err
 	}
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	response, err := q.http.Do(r)
+	response, err := send(q.http, r)
 	if err != nil {
 		return err
 	}

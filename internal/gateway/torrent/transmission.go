@@ -115,5 +115,5 @@ func (c *transmission) post(ctx context.Context, body []byte) (*http.Response, e
 		return nil, err
 	}
 	r.Header.Set(sessionHeader, c.session)
-	return c.http.Do(r)
+	return send(c.http, r)
 }

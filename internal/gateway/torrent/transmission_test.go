@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 )
 
 const announceAt = "http://127.0.0.1:7400/announce"
@@ -66,5 +68,27 @@ func TestARefusalThatIsNotOfTheLoginIsQuoted(t *testing.T) {
 		if errors.Is(err, ErrLogin) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%d %s gives %v", c.status, c.body, err)
 		}
+	}
+}
+
+func TestAClientThatHangsIsSaidTo(t *testing.T) {
+	for _, beginsToAnswer := range []bool{false, true} {
+		over := make(chan struct{})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if beginsToAnswer {
+				w.(http.Flusher).Flush()
+			}
+			<-over
+		}))
+		at, _ := url.Parse(server.URL)
+		for _, client := range []Client{Transmission(*at), QBittorrent(*at)} {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			if _, err := Attach(ctx, client, server.URL, nil); err == nil || !strings.Contains(err.Error(), "paused, busy or stuck") {
+				t.Errorf("%T: %v", client, err)
+			}
+			cancel()
+		}
+		close(over)
+		server.Close()
 	}
 }

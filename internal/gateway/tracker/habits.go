@@ -38,9 +38,13 @@ var otherClients = []string{"aria2", "deluge", transmission, "biglybt", "azureus
 // can end in "#", which cuts off all that a client adds, but cannot change its user agent. aria2 also fetches URLs for
 // scripts, and then has no socket that listens, as a client or a proxy does.
 func hasLostItsKey(a announce, caller door.Caller) bool {
+	return a.isFromClient() && slices.ContainsFunc(door.Listeners(), caller.Owns)
+}
+
+// isFromClient reports whether a has the user agent of a BitTorrent client.
+func (a announce) isFromClient() bool {
 	begins := func(name string) bool { return strings.HasPrefix(a.program, name) }
-	isClient := strings.Contains(a.program, "torrent") || slices.ContainsFunc(otherClients, begins)
-	return isClient && slices.ContainsFunc(door.Listeners(), caller.Owns)
+	return strings.Contains(a.program, "torrent") || slices.ContainsFunc(otherClients, begins)
 }
 
 // awaitPeers is for a download of rtorrent's that has found nobody. After an answer it stays away for five minutes,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/recent"
 )
 
 // proofTime is how long a client is given to show that it has a torrent.
@@ -25,15 +26,18 @@ const proofTime = 4 * time.Second
 // But a client shakes hands only for a torrent that it has. When room is short, it is asked to.
 type room struct {
 	leases *lease.Table
-	has    func(ctx context.Context, client netip.AddrPort, hash string) bool
+	// has and serves ask a client whether it knows a torrent, and whether that is running.
+	has, serves func(ctx context.Context, client netip.AddrPort, hash string) bool
 
+	manners  manners
 	suspects suspects
 	// turns have one handshake at a time go to a port, since Transmission takes no more from one address.
 	turns [64]chan struct{}
 }
 
 func newRoom(leases *lease.Table) *room {
-	r := &room{leases: leases, has: hasTorrent}
+	r := &room{leases: leases, has: hasTorrent, serves: servesTorrent}
+	r.manners.of = recent.New[netip.AddrPort, *manner](maxProven)
 	for i := range r.turns {
 		r.turns[i] = make(chan struct{}, 1)
 	}
@@ -96,17 +100,25 @@ func (r *room) dropOneOf(ctx context.Context, leases []lease.Held) {
 	}
 }
 
+func (r *room) takeTurn(ctx context.Context, client netip.AddrPort) (done func(), ok bool) {
+	turn := r.turns[int(client.Port())%len(r.turns)]
+	select {
+	case turn <- struct{}{}:
+		return func() { <-turn }, true
+	case <-ctx.Done():
+		return nil, false
+	}
+}
+
 func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
 	if !h.At.IsValid() {
 		return lease.Doubted
 	}
-	turn := r.turns[int(h.At.Port())%len(r.turns)]
-	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
-	case <-ctx.Done():
+	done, ok := r.takeTurn(ctx, h.At)
+	if !ok {
 		return lease.Unchecked
 	}
+	defer done()
 	ctx, cancel := context.WithTimeout(ctx, proofTime)
 	defer cancel()
 	if r.has(ctx, h.At, hashOf(h.Key)) {

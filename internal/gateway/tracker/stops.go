@@ -20,6 +20,21 @@ type stops struct {
 	mu     sync.Mutex
 	places recent.Map[[2]string, uint64]
 	pace   *rate.Limiter
+	// keys has those with which the latest leases were begun.
+	keys recent.Map[[2]string, string]
+}
+
+func (s *stops) noteStart(a announce) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keys.Put([2]string{a.hash, a.client}, a.torrent)
+}
+
+func (s *stops) hasKeyOfStart(a announce) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key, _ := s.keys.Get([2]string{a.hash, a.client})
+	return key == a.torrent
 }
 
 // note takes a request, and returns the place of the last stop for its torrent and client.

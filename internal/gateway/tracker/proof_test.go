@@ -1,0 +1,71 @@
+package tracker
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		for _, c := range []struct {
+			what          string
+			torrent, port int
+			want          string
+		}{
+			{"a real torrent", 0, 6881, "6881"},
+			{"a forged one", 2000, 6881, ""},
+			{"one of a client that shakes no hands", 1, 7000, "7000"},
+			{"its next", 2, 7000, "7000"},
+		} {
+			if told := seed(tracker, c.torrent, c.port, "User-Agent", "aria2/1.36"); clientsOn(tracker, c.torrent) != c.want || told != (c.want != "") {
+				t.Errorf("%s has the clients %q, and is said to be published: %t", c.what, clientsOn(tracker, c.torrent), told)
+			}
+		}
+		if shown := tracker.Refusals.Tallies(); len(shown) != 1 || shown[0].Code != "not-held" {
+			t.Errorf("the status has %v", shown)
+		}
+	})
+}
+
+func TestAClientThatLetsHandshakesTimeOutHoldsUpOnlyOneAnnounce(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		seed(tracker, 0, 6881, "User-Agent", "Transmission/3.00")
+		tracker.room.has = func(ctx context.Context, _ netip.AddrPort, _ string) bool {
+			<-ctx.Done()
+			return false
+		}
+		began := time.Now()
+		for torrent := range 20 {
+			if !seed(tracker, torrent, 6881, "User-Agent", "Transmission/3.00") || time.Since(began) > proofTime {
+				t.Fatalf("torrent %d has the clients %q after %v", torrent, clientsOn(tracker, torrent), time.Since(began))
+			}
+		}
+	})
+}
+
+func TestAStopOfATorrentThatTheClientServesEndsNothing(t *testing.T) {
+	for _, c := range []struct {
+		agent, query string
+		serves       bool
+		want         string
+	}{
+		{"Transmission/3.00", "event=stopped&key=own", true, "6881"},
+		{"Transmission/3.00", "event=stopped&key=own", false, ""},
+		{"Transmission/3.00", Unread + "=1&left=0", true, "6881"},
+		{"qBittorrent/4.5.2", "event=stopped&key=forged", true, "6881"},
+		{"qBittorrent/4.5.2", "event=stopped&key=own", true, ""},
+	} {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			tracker.room.serves = func(context.Context, netip.AddrPort, string) bool { return c.serves }
+			for _, query := range []string{"key=own", "key=forged", c.query} {
+				get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&numwant=0&%s", 0, query), "User-Agent", c.agent)
+			}
+			if got := clientsOn(tracker, 0); got != c.want {
+				t.Errorf("%+v leaves %q", c, got)
+			}
+		})
+	}
+}

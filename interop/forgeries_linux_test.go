@@ -1,0 +1,76 @@
+package interop
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/lab/testbed"
+)
+
+// forgeries has a real client seed a torrent, and then open two whose tracker redirects it to announces of its own making.
+func forgeries(program string, port int) story {
+	return func(t *testing.T, internet *testbed.Internet) {
+		h := newHome(t, internet)
+		own, lacked := makeTorrent("own of "+program, version1, announceURL), makeTorrent("lacked by "+program, version1, announceURL)
+		strangers := []made{
+			makeTorrent("stops", version1, "http://127.0.0.1:6969/announce/stopped"),
+			makeTorrent("starts", version1, "http://127.0.0.1:6969/announce/started"),
+		}
+		isPublished, redirected := make(chan struct{}), make(chan string, 100)
+		var listener net.Listener
+		var err error
+		if h.Do(func() { listener, err = net.Listen("tcp", "127.0.0.1:6969") }); err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			event, isAnnounce := strings.CutPrefix(r.URL.Path, "/announce/")
+			if !isAnnounce {
+				return
+			}
+			<-isPublished
+			hash, _ := hex.DecodeString(map[string]made{"stopped": own, "started": lacked}[event].hash())
+			query := url.Values{"info_hash": {string(hash)}, "port": {fmt.Sprint(port)}, "event": {event}, "left": {"0"}, "key": {"1"}}
+			http.Redirect(w, r, announceURL+"?"+query.Encode(), http.StatusFound)
+			redirected <- event
+		}))
+
+		switch program {
+		case "qBittorrent":
+			h.open("", append(strangers, own)...)
+		case "Transmission":
+			transmission(t, h.Host, own.save(t, h.Host))
+			for _, m := range strangers {
+				h.Run("transmission-remote", "127.0.0.1", "--add", m.save(t, h.Host))
+			}
+		default:
+			h.Start("aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false", "--enable-peer-exchange=false", "--bt-enable-lpd=false",
+				fmt.Sprint("--listen-port=", port), own.save(t, h.Host), strangers[0].save(t, h.Host), strangers[1].save(t, h.Host))
+		}
+		isFound := func(m made) bool {
+			_, err := internet.Members[0].Try(h.program, "find", m.hash())
+			return err == nil
+		}
+		timed(t, "its own torrent is found", func() bool { return isFound(own) })
+		close(isPublished)
+		seen := map[string]bool{}
+		timed(t, "it has been redirected for both", func() bool {
+			for len(redirected) > 0 {
+				seen[<-redirected] = true
+			}
+			return len(seen) == 2
+		})
+		for range 10 {
+			time.Sleep(500 * time.Millisecond)
+			if !isFound(own) || isFound(lacked) {
+				t.Fatalf("its own torrent is found: %t, and the stranger's: %t", isFound(own), isFound(lacked))
+			}
+		}
+	}
+}
