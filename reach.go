@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/dht/presence"
@@ -75,6 +77,7 @@ func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
 		case r.Presence != Online:
 		case r.Owner == n.key:
 			r.Reach = Direct
+		case reach != intro.Direct && r.isHostedElsewhere(heartbeats[r.Owner]):
 		case reach.Hopeless():
 			r.Reach, r.Obstacle = Unreachable, obstacles[reach]
 		case reaches[reach] == ByIntroduction && n.unanswered.has(r.Owner):
@@ -84,6 +87,13 @@ func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
 		}
 	}
 	rank(records)
+}
+
+// isHostedElsewhere reports whether r has only URLs that are not at its owner's IPs, of which its router says nothing.
+func (r Record) isHostedElsewhere(owner wire.Heartbeat) bool {
+	return len(r.Addresses) > 0 && !slices.ContainsFunc(r.Addresses, func(a multiaddr.Multiaddr) bool {
+		return URLOf(a) == "" || a[0].Value() == owner.IPs[0].Addr().String() || a[0].Value() == owner.IPs[1].Addr().String()
+	})
 }
 
 var (

@@ -250,3 +250,29 @@ func TestABadCallLeavesALeaseAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestKuboIsAskedToProvideAgainIfItWasOffWhenTheVPNCameUp(t *testing.T) {
+	rt := newRouter(t, &fakeNode{})
+	asked := attachMock(t, rt)
+	rt.gate, rt.attached.kubo.ID = openGate{isInVPN: true}, idOf(1) // Another Kubo answers at its port.
+	was := rt.tendAddresses(t.Context(), false)
+	rt.attached.kubo.ID = kubo
+	if rt.tendAddresses(t.Context(), was); !asked.Load() {
+		t.Error("it has not been asked")
+	}
+}
+
+func TestARoundWhosePublishesFailKeepsEveryLeaseThroughARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, keys := &fakeNode{failure: lanternway.ErrNotSaved}, cids(100)
+		book := leasetest.New(t, node)
+		body := provideBodyFor(kubo, strings.Join(keys, ","), "", 24*time.Hour)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, Path+"providers/", strings.NewReader(body))
+		r.Header.Set("User-Agent", "kubo/0.38.0/")
+		routerOn(t, node, book).ServeHTTP(w, r)
+		time.Sleep(time.Hour)
+		if kept := leased(routerOn(t, node, book), keys); w.Code != http.StatusOK || kept != len(keys) {
+			t.Errorf("the round gets %d, and %d of its leases are kept", w.Code, kept)
+		}
+	})
+}

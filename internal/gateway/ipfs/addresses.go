@@ -158,6 +158,9 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 	}
 	isInVPN = rt.gate.IsInVPN()
 	if rt.areOutdated(rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) {
+		if !k.isRunning(ctx) {
+			return wasInVPN
+		}
 		k.reprovide(ctx)
 	}
 	return isInVPN
