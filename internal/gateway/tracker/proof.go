@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/recent"
@@ -20,8 +20,10 @@ import (
 const (
 	// maxProven is how many clients' handshakes are remembered.
 	maxProven = 64
-	// muteTime is for how long a client is not asked again once it has let a handshake time out.
-	muteTime = time.Minute
+	// mannerTime is for how long a time-out or a contradiction is remembered.
+	mannerTime = time.Minute
+	// turnWait is how long an announce waits for the handshakes of others.
+	turnWait = 2 * time.Second
 	// clearTime is how soon Transmission has cleared a peer that has hung up, and takes another from its address.
 	clearTime = time.Second
 )
@@ -31,6 +33,8 @@ type manner struct {
 	// proven is the hash of the last torrent for which it has shaken hands.
 	proven    string
 	muteUntil time.Time
+	// contradicted is when a handshake last spoke against an announce, in Unix milliseconds.
+	contradicted atomic.Int64
 }
 
 type manners struct {
@@ -38,7 +42,7 @@ type manners struct {
 	of recent.Map[netip.AddrPort, *manner]
 }
 
-// at returns a client's, which is for whoever has its turn.
+// at returns a client's, which only whoever has its turn may change.
 func (ms *manners) at(client netip.AddrPort) *manner {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
@@ -50,32 +54,54 @@ func (ms *manners) at(client netip.AddrPort) *manner {
 	return m
 }
 
+// question waits for a client's turn, and returns nil if it is not to be asked. Transmission is slow over each
+// handshake, so most of a burst goes unasked, unless the client has lately contradicted an announce.
+func (r *room) question(ctx context.Context, client netip.AddrPort) (m *manner, done func()) {
+	m = r.manners.at(client)
+	soon, cancel := context.WithTimeout(ctx, turnWait)
+	defer cancel()
+	done, ok := r.takeTurn(soon, client)
+	if !ok && time.Since(time.UnixMilli(m.contradicted.Load())) < mannerTime {
+		done, ok = r.takeTurn(ctx, client)
+	}
+	if !ok {
+		return nil, func() {}
+	}
+	return m, done
+}
+
+// answers reports whether the client says yes. After a time-out it is not asked for a while.
+func (m *manner) answers(ask func(context.Context) bool) (yes bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), proofTime)
+	defer cancel()
+	yes = !m.isMute() && ask(ctx)
+	if ctx.Err() != nil {
+		m.muteUntil = time.Now().Add(mannerTime)
+	}
+	return yes
+}
+
+func (m *manner) isMute() bool { return time.Now().Before(m.muteUntil) }
+
 // checkStart fails if a's client shakes hands for another torrent and not for this one.
 func (r *room) checkStart(ctx context.Context, a announce) error {
 	if !a.isFromClient() || !a.at.IsValid() {
 		return nil
 	}
-	done, ok := r.takeTurn(ctx, a.at)
-	if !ok {
-		return door.ErrGone
-	}
+	m, done := r.question(ctx, a.at)
 	defer done()
-	m := r.manners.at(a.at)
-	isMute := func() bool { return time.Now().Before(m.muteUntil) }
 	has := func(hash string) bool {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proofTime)
-		defer cancel()
-		does := !isMute() && r.has(ctx, a.at, hash)
+		does := m.answers(func(ctx context.Context) bool { return r.has(ctx, a.at, hash) })
 		if does {
 			m.proven = hash
 		}
-		if ctx.Err() != nil {
-			m.muteUntil = time.Now().Add(muteTime)
-		}
 		return does
 	}
-	isSuspect := !has(a.hash) && m.proven != "" && has(m.proven)
-	if isSuspect && !has(a.hash) && !isMute() {
+	if m == nil || has(a.hash) || m.proven == "" {
+		return nil
+	}
+	m.contradicted.Store(time.Now().UnixMilli())
+	if has(m.proven) && !has(a.hash) && !m.isMute() {
 		return refusal.ErrNotHeld
 	}
 	return nil
@@ -93,25 +119,14 @@ func (t *Tracker) disprovesStop(ctx context.Context, a announce) bool {
 }
 
 func (r *room) isServed(ctx context.Context, h lease.Held) bool {
-	done, ok := r.takeTurn(ctx, h.At)
-	if !ok {
-		return false
-	}
+	m, done := r.question(ctx, h.At)
 	defer done()
-	m := r.manners.at(h.At)
-	if time.Now().Before(m.muteUntil) {
+	if m == nil || !m.answers(func(ctx context.Context) bool { return r.serves(ctx, h.At, hashOf(h.Key)) }) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proofTime)
-	defer cancel()
-	if r.serves(ctx, h.At, hashOf(h.Key)) {
-		time.Sleep(clearTime)
-		return true
-	}
-	if ctx.Err() != nil {
-		m.muteUntil = time.Now().Add(muteTime)
-	}
-	return false
+	m.contradicted.Store(time.Now().UnixMilli())
+	time.Sleep(clearTime)
+	return true
 }
 
 // servesTorrent reports whether a client talks to peers about a torrent. Transmission also begins a handshake for

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 func TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished(t *testing.T) {
@@ -68,4 +71,26 @@ func TestAStopOfATorrentThatTheClientServesEndsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowHandshakesHoldUpNoBurstOfRealAnnouncesAndLetInNoBurstOfForgedOnes(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		has := tracker.room.has
+		tracker.room.has = func(ctx context.Context, at netip.AddrPort, hash string) bool {
+			time.Sleep(time.Second)
+			return has(ctx, at, hash)
+		}
+		for _, first := range []int{0, 2000} {
+			var all sync.WaitGroup
+			began, isReal := time.Now(), first == 0
+			for torrent := range 150 {
+				all.Go(func() {
+					get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&numwant=0", first+torrent), "User-Agent", "Transmission/3.00")
+				})
+			}
+			if all.Wait(); len(tracker.leases.ByKey(lease.Tracker)) != 150 || (isReal && time.Since(began) > 3*time.Second) {
+				t.Errorf("after %v there are %d leases", time.Since(began), len(tracker.leases.ByKey(lease.Tracker)))
+			}
+		}
+	})
 }

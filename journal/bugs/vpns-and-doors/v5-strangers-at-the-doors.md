@@ -16,7 +16,9 @@ At first a quarter was always left, which turned away 750 of the 6,000 withdrawa
 **Fix.** It asks before each new lease, and before each stop. A failed handshake alone proves nothing, since a client may refuse encryption or block loopback. So a start is refused only if the handshake fails twice, and one for another torrent passes in between.
 A stop is refused if the client goes on to list its extensions, which a stopped torrent does not. libtorrent rightly stops a running torrent that has lost our tracker, so its stop is also believed if it has the `key` of the start.
 
-**Cost.** One local handshake for each start and stop. By libtorrent's source, a torrent that has all the connections that it may have is refused until it has room. A client that has shaken hands for nothing is still believed, as [the threat model](../../../docs/threat-model.md#the-local-doors) says.
+The first form asked for every announce, and Transmission then did not get 150 torrents announced in a minute. So an announce waits only 2 s for its turn, unless the client has just contradicted one.
+
+**Cost.** One local handshake for each start and stop, and that wait. By libtorrent's source, a torrent that has all the connections that it may have is refused until it has room. A client that has shaken hands for nothing is still believed, as [the threat model](../../../docs/threat-model.md#the-local-doors) says.
 
 **Tests.** "forgeries" in `TestBitTorrentAtHome` of `interop`, and `TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished` and `TestAStopOfATorrentThatTheClientServesEndsNothing` in `tracker`.
 
