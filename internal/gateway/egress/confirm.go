@@ -138,12 +138,13 @@ func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
 	}
 	for _, id := range r.sourcesMeantBy(program) {
 		s := r.state.Sources[id]
+		beside, hasNamesake := r.hidingBeside(s)
 		for _, d := range r.verdicts[id].doubts {
 			r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
 				return c.isFor(s) && c.Peer == s.Peer && c.Doubt == d
 			})
-			c := confirmation{Program: s.Program, Peer: s.Peer, Beside: r.portsHidingBeside(s), Doubt: d, Prefixes: prefixes}
-			if len(c.Beside) > 0 || d.Kind == elsewhere || d.Kind == relayed {
+			c := confirmation{Program: s.Program, Peer: s.Peer, Beside: beside, Doubt: d, Prefixes: prefixes}
+			if hasNamesake || d.Kind == elsewhere || d.Kind == relayed {
 				c.Port = s.Port
 			}
 			r.state.Confirmations = append(r.state.Confirmations, c)

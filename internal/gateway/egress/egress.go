@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -73,6 +74,8 @@ type Rule struct {
 	file   file
 	wake   chan struct{}
 	stop   func()
+	// line is the index of the last link through which peers have answered while nothing could be carrying it.
+	line atomic.Int64
 
 	mu    sync.Mutex
 	state state
@@ -323,7 +326,14 @@ func (r *Rule) look(sys system) footing {
 }
 
 func (r *Rule) readFooting(sys system) footing {
-	return footingOf(sys, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
+	f := footingOf(sys, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
+	for i, e := range f.exits {
+		l := f.links.named(e.link)
+		if l.isPPP() && e.route.link == e.link && int64(l.index) == r.line.Load() {
+			f.exits[i].linkCover, f.exits[i].routeCover = "", ""
+		}
+	}
+	return f
 }
 
 // recheck has the node ask its peers where it is seen, once for each footing.

@@ -37,7 +37,7 @@ func (s *state) remember(id string, e evidence, f footing) (changed bool) {
 	if e.unread || !slices.ContainsFunc(f.exits, func(e exit) bool { return !e.isOffline() }) {
 		return false
 	}
-	from, now, via := s.Sources[id], e.shared, f.carried().link
+	from, now, via := s.Sources[id], e.shared, f.via()
 	seen := sighting{Program: from.Program, Peer: from.Peer, Port: from.Port, Cover: e.own, Shared: e.shared != ""}
 	isExcused := len(s.unanswered(from, e.doubts, f)) == 0
 	if e.own != "" && !isExcused {
@@ -61,10 +61,21 @@ func (s *state) remember(id string, e evidence, f footing) (changed bool) {
 	s.Confirmations = slices.DeleteFunc(slices.Clone(s.Confirmations), func(c confirmation) bool {
 		wasKnown := now != e.shared && s.areConfirmedWith(c, from, e.doubts) // The node is only away from those addresses.
 		isOutdated := (now == inVPN && !wasKnown) || (via != "" && via != c.Doubt.Via)
-		mayBeIts := c.isFor(from) || (c.Peer == "" && c.Program == from.Program && !slices.Contains(c.Beside, from.Port))
+		goesByName := s.Latest[c.Peer] == "" && !slices.Contains(c.Beside, from.Port)
+		mayBeIts := c.isFor(from) || (goesByName && c.Program == from.Program)
 		return mayBeIts && c.Doubt.Kind == leftVPN && isOutdated
 	})
 	return true
+}
+
+// AwaitsVPN reports whether an IPFS peer has been in a VPN with the node, and has not been confirmed outside one.
+func (r *Rule) AwaitsVPN(peer string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isShared := func(seen sighting) bool { return seen.Peer == peer && seen.Shared }
+	hasLeft := func(c confirmation) bool { return c.Peer == peer && c.Doubt == doubt{Kind: leftVPN} }
+	return peer != "" && slices.ContainsFunc(r.state.Sightings, isShared) &&
+		!slices.ContainsFunc(r.state.Confirmations, hasLeft)
 }
 
 // areConfirmedWith reports whether the user has answered each of a source's doubts for the same addresses as in c.
@@ -120,19 +131,17 @@ func (s *state) rewriteSightings(change func(*sighting)) {
 // judge weighs the evidence on a source, what its program may have done before, and what the user has said.
 func (s *state) judge(id string, e evidence, f footing) verdict {
 	from, v := s.Sources[id], verdict{doubts: e.doubts}
-	var left []cover
+	isOwn, hasHidden := s.isUntraced(from), false // A name that went on being renewed would show its new values.
 	for _, seen := range s.sightingsOf(from, f) {
 		v.isSighted = true
 		if d := f.doubtAfter(seen); d.Kind != "" && !e.unread && !has(e.doubts, halfCovered) {
 			v.doubts = withAll(v.doubts, d)
-			if seen.isOf(from) {
-				left = append(left, seen.Cover)
-			}
+			isOwn, hasHidden = isOwn || seen.isOf(from), hasHidden || (seen.isOf(from) && seen.Cover == inVPN)
 		}
 	}
 	v.open = s.unanswered(from, v.doubts, f)
-	v.hiding = slices.ContainsFunc(v.open, doubt.isShown) || (has(v.open, leftVPN) && slices.Contains(left, inVPN))
-	v.onlyByName = len(v.open) == 1 && has(v.open, leftVPN) && len(left) == 0
+	v.hiding = slices.ContainsFunc(v.open, doubt.isShown) || (has(v.open, leftVPN) && hasHidden)
+	v.onlyByName = len(v.open) == 1 && has(v.open, leftVPN) && !isOwn
 	if e.own != "" && len(v.open) > 1 {
 		v.open = slices.DeleteFunc(v.open, func(d doubt) bool { return d.Kind == leftVPN }) // The others imply that.
 	}
@@ -156,8 +165,8 @@ func (f footing) doubtAfter(seen sighting) doubt {
 		return doubt{}
 	case f.goesOutPlainly():
 		return doubt{Kind: leftVPN}
-	case f.carried().link != "":
-		return doubt{leftVPN, f.carried().link}
+	case f.via() != "":
+		return doubt{leftVPN, f.via()}
 	}
 	return doubt{}
 }

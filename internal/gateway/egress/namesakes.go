@@ -25,8 +25,8 @@ func (s *state) sightingsOf(from source, f footing) []sighting {
 	all := slices.DeleteFunc(slices.Clone(s.Sightings), func(seen sighting) bool {
 		return !seen.isOf(from) && seen.Program != from.Program
 	})
-	if len(all) == 0 {
-		return nil
+	if len(all) == 0 || s.isUntraced(from) {
+		return all
 	}
 	itself := sighting{Program: from.Program, Peer: from.Peer, Port: from.Port}
 	wasPlain := s.hasSource(func(id string, its source) bool { return s.Pasts[id].Plain && itself.isOf(its) })
@@ -41,6 +41,11 @@ func (s *state) sightingsOf(from source, f footing) []sighting {
 		isStillHiding := func(id string, its source) bool { return seen.isOf(its) && s.Pasts[id].Cover != "" && f.runs(its) }
 		return f.runs(from) && (runWasPlain || s.hasSource(isStillHiding))
 	})
+}
+
+// isUntraced reports whether a source is that of an IPNS name which may be any program's.
+func (s *state) isUntraced(from source) bool {
+	return from.Peer != "" && from.Unseen != "" && s.Latest[from.Peer] == ""
 }
 
 func (s *state) hasSource(matches func(id string, its source) bool) bool {
@@ -112,13 +117,16 @@ func (s source) ownName() string {
 	return s.Peer
 }
 
-// portsHidingBeside returns those at which namesakes of a source are running in a VPN of their own.
-func (r *Rule) portsHidingBeside(from source) (ports []uint16) {
+// hidingBeside reports whether a source has namesakes in a VPN of their own, and returns the ports of those that run.
+func (r *Rule) hidingBeside(from source) (ports []uint16, found bool) {
 	for id, its := range r.state.Sources {
-		isNamesake := its.Program == from.Program && its.Port != from.Port
-		if isNamesake && r.evidence[id].own == inVPN && r.footing.runs(its) {
+		if its.Program != from.Program || its.Port == from.Port || r.evidence[id].own != inVPN {
+			continue
+		}
+		found = true
+		if r.footing.runs(its) {
 			ports = append(ports, its.Port)
 		}
 	}
-	return ports
+	return ports, found
 }

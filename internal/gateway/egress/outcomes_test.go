@@ -246,7 +246,7 @@ func TestALinkThatComesLaterMakesNoLineAVPN(t *testing.T) {
 		m.addLink("ppp0", "10.7.0.2")
 		m.goOut("ppp0", home)
 		id := m.hold(m.callFrom(lo, "0.0.0.0"))
-		for _, gateways := range [][]int{{1}, nil} {
+		for _, gateways := range [][]int{{1}, nil, {1}} {
 			m.change(func() { m.gateways = gateways })
 			m.seenAt(home)
 			m.expect(id, at(home))
@@ -292,5 +292,19 @@ func TestACallWhileTheVPNIsDownTakesNoEarlierLeaseWithIt(t *testing.T) {
 		m.goOut("tun0", exitIP)
 		m.expect(earlier, at(exitIP))
 		m.expect(later, suspended)
+	})
+}
+
+func TestAVPNThatIsDownIsExpectedBack(t *testing.T) {
+	story(t, func(m *machine) {
+		m.hold(fromKubo(m.callFrom(lo, "0.0.0.0"), "192.168.1.2:6881"))
+		before := m.AwaitsVPN("12D3")
+		m.goOut("tun0", exitIP)
+		m.goOut("eth0", home)
+		after, another := m.AwaitsVPN("12D3"), m.AwaitsVPN("12D4")
+		m.confirm("kubo", home)
+		if got := fmt.Sprint(before, after, another, m.AwaitsVPN("12D3")); got != "false true false false" {
+			t.Errorf("before the VPN, after it, for another peer and once confirmed: %s", got)
+		}
 	})
 }

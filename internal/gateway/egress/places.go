@@ -42,15 +42,26 @@ func (f footing) carried() exit {
 	return exit{}
 }
 
+// via returns the name of that exit's link. Until peers have answered, the route says more than the last address.
+func (f footing) via() string {
+	if e := f.carried(); e.routeCover != "" && !e.isSure() {
+		return e.route.link
+	}
+	return f.carried().link
+}
+
 // settlePlaces tells the sightings on carried links what has come to be known, and reports whether any has changed.
 func (r *Rule) settlePlaces() (changed bool) {
 	for _, e := range r.footing.exits {
 		isHere := func(seen sighting) bool { return e.isAt(seen.Place) }
+		// A VPN outlives its carrier for a while, and then looks like a line. But no peer answers through it.
+		looksLikeLine := e.cover() == "" && !r.footing.links.haveLineBeside(e.link)
+		if looksLikeLine && e.confirmed {
+			r.line.Store(int64(r.footing.links.named(e.link).index))
+		}
 		if !e.isSure() || !slices.ContainsFunc(r.state.Sightings, isHere) {
 			continue
 		}
-		// A VPN outlives its carrier for a while, and then looks like a line. But no peer answers through it.
-		looksLikeLine := e.cover() == "" && !r.footing.links.haveLineBeside(e.link)
 		if looksLikeLine {
 			r.recheck()
 		}

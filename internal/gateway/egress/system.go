@@ -122,7 +122,7 @@ func (all links) markCarried(gateways []int) {
 	for i, l := range all {
 		all[i].mayBeTunnel = l.isPPP() && slices.ContainsFunc(all, func(below link) bool {
 			if begins(below.name, lineNames) {
-				return below.running && below.index < l.index
+				return below.running && (below.index < l.index || below.name < l.name) // A line may be redialled.
 			}
 			return slices.Contains(gateways, below.index) && !all.isTunnel(below.name)
 		})

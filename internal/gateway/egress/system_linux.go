@@ -53,18 +53,22 @@ func (h *hostSystem) route(all links, p packet) (found route) {
 	return found
 }
 
-// gateways returns the indexes of the links that have a route by a gateway.
+// gateways returns the indexes of the links that have a route by a gateway, other than to a private subnet.
 func (h *hostSystem) gateways() (indexes []int) {
 	for _, reply := range h.ask(unix.RTM_GETROUTE, netlink.Dump, make([]byte, unix.SizeofRtMsg)) {
-		index, hasGateway := 0, false
+		index, hasGateway, isLocal := 0, false, false
 		attributes, err := netlink.NewAttributeDecoder(reply.Data[min(len(reply.Data), unix.SizeofRtMsg):])
 		for err == nil && attributes.Next() {
 			hasGateway = hasGateway || attributes.Type() == unix.RTA_GATEWAY
-			if attributes.Type() == unix.RTA_OIF {
+			switch attributes.Type() {
+			case unix.RTA_OIF:
 				index = int(attributes.Uint32())
+			case unix.RTA_DST:
+				to, _ := netip.AddrFromSlice(attributes.Bytes())
+				isLocal = to.IsPrivate() && int(reply.Data[1]) < to.BitLen()
 			}
 		}
-		if hasGateway && !slices.Contains(indexes, index) {
+		if hasGateway && !isLocal && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -171,3 +171,47 @@ func TestAMachineWithAPublicAddressIsInAVPNUnlessPeersShowThatItIsNot(t *testing
 		})
 	}
 }
+
+func TestAConfirmedNameIsNotSignedAgainOnceAKuboOfItsUserHides(t *testing.T) {
+	story(t, func(m *machine) {
+		call := nameFrom(m.callFrom(lo, "0.0.0.0"))
+		m.isService, call.Listens = true, true
+		name := m.hold(call)
+		m.confirm("kubo", home)
+		m.expect(name, at(home))
+		m.hold(fromKubo(m.callFrom(lo, "10.8.0.2"), "10.8.0.2:6881"))
+		m.expect(name, undecided)
+	})
+}
+
+func TestTheWordForAnOpenClientIsNotForANamesakeThatHasStoppedInItsVPN(t *testing.T) {
+	story(t, func(m *machine) {
+		m.hold(m.callFrom(lo, "10.8.0.2"))
+		m.change(func() { m.running = nil })
+		m.hold(m.atPort(m.callFrom(lo, "0.0.0.0"), 7000))
+		m.confirm("client", home)
+		m.expect(m.hold(m.callFrom(lo, "0.0.0.0")), suspended)
+	})
+}
+
+func TestAVPNStaysOneWhenItsLineIsDialledAgain(t *testing.T) {
+	all := links{{index: 2, name: "ppp1", running: true}, {index: 3, name: "ppp0", running: true}}
+	if all.markCarried(nil); !all.isTunnel("ppp1") {
+		t.Errorf("the links are %+v", all)
+	}
+}
+
+func TestAConfirmationInAPPPVPNOutlastsItsReconnectionsFromAPublicAddress(t *testing.T) {
+	story(t, func(m *machine) {
+		m.locked(func() { m.all[0].ips = []netip.Addr{ip(home)} })
+		m.addLink("ppp0", "10.7.0.2")
+		id := m.hold(m.callFrom(lo, "0.0.0.0"))
+		for stay, exit := range []string{exitIP, "203.0.113.2", "203.0.113.3"} {
+			m.goOut("eth0", home)
+			if m.goOut("ppp0", exit); stay == 1 {
+				m.confirm("client", Any)
+			}
+		}
+		m.expect(id, at("203.0.113.3"))
+	})
+}

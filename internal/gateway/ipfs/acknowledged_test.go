@@ -218,7 +218,12 @@ func TestTheNewestHostComesFirstAndOneThatHasLeftMakesRoom(t *testing.T) {
 			if found, _, _ := rt.FindProviders(t.Context(), key, ""); err != nil || found[0].ID != id.String() {
 				t.Fatalf("in run %d the host is not the first provider: %v", run+1, err)
 			}
-			rt.Leave(id)
+			if found, _, _ := rt.FindProviders(t.Context(), key, ""); found[min(run, 1)].ID != idOf(1) {
+				t.Fatalf("in run %d the first host, which stays, is behind those that have left", run+1)
+			}
+			if run > 0 {
+				rt.Leave(id)
+			}
 		}
 	})
 }

@@ -68,22 +68,27 @@ func isBare(addresses []multiaddr.Multiaddr) bool {
 	return len(addresses) == 1 && len(addresses[0]) == 1
 }
 
-// autoTLSDomain ends the names that Kubo makes of its public IP addresses.
-const autoTLSDomain = ".libp2p.direct/"
+// spellsIP reports whether a has one of the names that Kubo makes of its public IP addresses.
+func spellsIP(a multiaddr.Multiaddr) bool { return strings.Contains(a.String(), ".libp2p.direct/") }
+
+// isForVPN returns a test of whether p's leases may be published in one, which asks the gate at most once.
+func (rt *Router) isForVPN(p provide) func() bool {
+	return sync.OnceValue(func() bool { return rt.gate.AwaitsVPN(p.id.String()) || rt.gate.IsInVPN() })
+}
 
 // reachable returns p's addresses as strangers should see them. A program at
 // home seldom knows its public IP address, and never for long, so the node fills
 // that in wherever the program has named it or an address on the LAN.
 func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 	ending := multiaddr.StringCast("/p2p/" + p.id.String())
-	public, isInVPN := rt.node.Summary().Addresses, sync.OnceValue(rt.gate.IsInVPN)
+	public, isInVPN := rt.node.Summary().Addresses, rt.isForVPN(p)
 	for _, a := range p.addresses {
 		a, _ = splitPeerID(a)
 		ip, rest := lease.SplitIP(a)
 		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) ||
 			slices.Contains(p.replaced, ip)
 		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
-		case strings.Contains(a.String(), autoTLSDomain) && isInVPN():
+		case spellsIP(a) && isInVPN():
 			continue
 		case !ip.IsValid() || allowed && !ours:
 		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
@@ -108,7 +113,7 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 // Temporary ones soon lead nowhere.
 func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 	var seen []netip.Addr
-	isInVPN := sync.OnceValue(rt.gate.IsInVPN)
+	isInVPN := rt.isForVPN(p)
 	for _, at := range rt.node.Summary().Addresses {
 		seen = append(seen, at.Addr())
 	}
@@ -121,6 +126,13 @@ func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 			kept = append(kept, ip)
 		}
 		seen = append(seen, at.Addr())
+	}
+	switch anyIP := netip.IPv4Unspecified(); {
+	case !slices.ContainsFunc(p.addresses, spellsIP):
+	case isInVPN():
+		replaced = append(replaced, anyIP)
+	default:
+		kept = append(kept, anyIP)
 	}
 	slices.SortFunc(kept, netip.Addr.Compare)
 	return replaced, kept

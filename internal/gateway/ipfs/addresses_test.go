@@ -111,3 +111,27 @@ func TestAProvideBeyondTheLimitsIsRefusedBeforeItIsDecoded(t *testing.T) {
 		}
 	})
 }
+
+type awaitingGate struct{ shutGate }
+
+func (*awaitingGate) AwaitsVPN(peer string) bool { return peer == kubo }
+
+func TestARoundWhileTheVPNIsDownIsFitForItAndAnyOtherIsKnownNotToBe(t *testing.T) {
+	for _, named := range []string{`"/ip4/198.51.100.1/tcp/1"`, `"/dns4/198-51-100-1.k51.libp2p.direct/tcp/1/tls/ws"`} {
+		synctest.Test(t, func(t *testing.T) {
+			plain, awaiting := &shutGate{}, &awaitingGate{}
+			for _, gate := range []Gate{plain, awaiting} {
+				rt := newRouter(t, &fakeNode{})
+				rt.gate = gate
+				ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], named))
+				id, _ := parsePeerID(kubo)
+				if has := fmt.Sprint(rt.lastOf(id).Addresses); strings.Contains(has, "198") != (gate == plain) {
+					t.Errorf("behind %T the lease has %s", gate, has)
+				}
+			}
+			if len(plain.shows) == 0 || len(awaiting.shows) > 0 {
+				t.Errorf("for %s the gates are told of %v and %v", named, plain.shows, awaiting.shows)
+			}
+		})
+	}
+}

@@ -28,8 +28,9 @@ func (p ownProcess) IsInVPN() bool { return egress.IsInVPN(p.node, p.node.Interf
 func (ownProcess) Admit(context.Context, egress.Call) (string, error) { return "", ErrUnsupported }
 func (ownProcess) LeadsOut([]netip.Addr) bool                         { return true }
 
-func (ownProcess) Kept(string) []string { return nil }
-func (ownProcess) HasGone(string) bool  { return false }
+func (ownProcess) AwaitsVPN(string) bool { return false }
+func (ownProcess) Kept(string) []string  { return nil }
+func (ownProcess) HasGone(string) bool   { return false }
 
 func (ownProcess) Publishes(context.Context, string) bool { return true }
 
@@ -48,6 +49,22 @@ func (rt *Router) Provide(ctx context.Context, id PeerID, at []multiaddr.Multiad
 
 // Leave says that a host has ended. Its leases stay until another host needs their places.
 func (rt *Router) Leave(id PeerID) { rt.noteHost(id, lease.Doubted) }
+
+// hasLeft reports whether a lease is of a host that has said so, or has not called since the node started.
+func (rt *Router) hasLeft(h lease.Held) bool {
+	id, _ := parsePeerID(h.Client)
+	self, _ := id.key()
+	return h.Source == "" && (rt.lastOf(id).Standing == lease.Doubted || !rt.leases.IsFresh(self, lease.Router))
+}
+
+func (rt *Router) hostsGoneFrom(key lanternway.Key) (ids []string) {
+	for _, h := range rt.leases.On(key, lease.Router) {
+		if rt.hasLeft(h) {
+			ids = append(ids, h.Client)
+		}
+	}
+	return ids
+}
 
 func (rt *Router) noteHost(id PeerID, s lease.Standing) { rt.leases.Note(rt.lastOf(id), s) }
 

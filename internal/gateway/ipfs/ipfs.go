@@ -49,6 +49,7 @@ type Gate interface {
 	Publishes(ctx context.Context, source string) bool
 	LeadsOut([]netip.Addr) bool
 	IsInVPN() bool
+	AwaitsVPN(peer string) bool
 	Kept(source string) []string
 	HasGone(source string) bool
 }

@@ -117,8 +117,9 @@ func (n *fakeNode) Provide(_ context.Context, _ lanternway.Key, o lanternway.Off
 // An openGate has evidence for every program.
 type openGate struct{ isInVPN bool }
 
-func (openGate) Kept(string) []string { return nil }
-func (openGate) HasGone(string) bool  { return false }
+func (openGate) AwaitsVPN(string) bool { return false }
+func (openGate) Kept(string) []string  { return nil }
+func (openGate) HasGone(string) bool   { return false }
 
 func (g openGate) IsInVPN() bool { return g.isInVPN }
 

@@ -216,7 +216,11 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		if key == self {
 			return whereabouts
 		}
-		return content
+		l := content
+		if p.source == "" {
+			l.Gone = rt.hostsGoneFrom(key)
+		}
+		return l
 	}
 	hold := func(key lanternway.Key) error {
 		outcome, _, err := rt.leases.Hold(key, leaseOn(key))
@@ -270,14 +274,10 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 }
 
 // dropOneThatHasGone ends the oldest lease on key whose program has ended, if there is one. A libp2p host takes a new
-// ID at each start unless it is given one. One in the node's own process has ended if it has said so, or has not
-// called since the node started.
+// ID at each start unless it is given one.
 func (rt *Router) dropOneThatHasGone(key lanternway.Key) bool {
 	for _, h := range rt.leases.On(key, lease.Router) {
-		id, _ := parsePeerID(h.Client)
-		self, _ := id.key()
-		hasLeft := rt.lastOf(id).Standing == lease.Doubted || !rt.leases.IsFresh(self, lease.Router)
-		if rt.gate.HasGone(h.Source) || (h.Source == "" && hasLeft) {
+		if rt.gate.HasGone(h.Source) || rt.hasLeft(h) {
 			return rt.leases.Release(key, lease.Router, h.Client)
 		}
 	}

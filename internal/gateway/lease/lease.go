@@ -94,6 +94,8 @@ type Lease struct {
 	At      netip.AddrPort `json:"at,omitzero"`
 	// Source names the evidence on which the lease is published, as in [Table.Permit]. An empty one needs none.
 	Source string `json:"source,omitempty"`
+	// Gone are clients that have ended, whose leases on the key go behind the others.
+	Gone []string `json:"-"`
 	// Kept are sources that a lease stays under, if this only renews it.
 	Kept []string `json:"-"`
 }

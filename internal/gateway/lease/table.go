@@ -137,7 +137,9 @@ func with(leases []Held, h Held) []Held {
 		return leases
 	}
 	if h.Door == Router {
-		return slices.Insert(leases, 0, h)
+		isGone := func(other Held) bool { return slices.Contains(h.Gone, other.Client) }
+		gone := slices.DeleteFunc(slices.Clone(leases), func(other Held) bool { return !isGone(other) })
+		return slices.Concat([]Held{h}, slices.DeleteFunc(leases, isGone), gone)
 	}
 	return append(leases, h)
 }
