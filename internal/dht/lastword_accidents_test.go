@@ -77,3 +77,21 @@ func TestAWithdrawalThatWasWaitingOutlastsAStartUnderAnotherIdentity(t *testing.
 	s.run(time.Minute)
 	s.reader.expect(content(0))
 }
+
+func TestTheLastMemberCanSetAPointerForOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	owner, reader := w.nodes[0], w.addBehindNAT()
+	kill(w.nodes[:2])
+	w.run(time.Hour)
+	owner.start()
+	w.run(time.Minute)
+	in := forOnce(owner.pointerAt(1))
+	call := owner.Publish(w.now, in)
+	for owner.drain(); len(owner.results[call]) == 0; w.run(time.Second) {
+		reader.find(in.Key)
+	}
+	if got := reader.valuesOf(in.Key); len(got) != 1 {
+		t.Errorf("the reader gets %v, and the call has ended with %v", got, owner.results[call][0].Err)
+	}
+}

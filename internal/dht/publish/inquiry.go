@@ -158,7 +158,8 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 		}
 		// The others may have lapsed from the list. A provider's word is mended when they return, but a pointer has then
 		// gone back.
-		if q.entry.key.Kind == record.Pointer && q.answered == 0 && q.p.knowsOthers() {
+		renewsPointer := q.entry.key.Kind == record.Pointer && !q.isOnce()
+		if renewsPointer && q.answered == 0 && q.p.knowsOthers() {
 			return false, true
 		}
 		return linked && (q.answered >= witnesses || !q.catchingUp), true
