@@ -1,5 +1,7 @@
 package record
 
+import "time"
+
 // A plain record has the form of protocol 2: after its flags come its addresses, each after a byte that gives its
 // length. It has no claims and no IPs, and its edit is the time of signing. Nobody signs these any more, but a holder
 // that upgrades has some, and only their owners could sign them anew.
@@ -21,7 +23,7 @@ func (r Record) plainClaim() Claim {
 	if r.Withdrawn() {
 		return Claim{Writer: Everyone, Edit: r.Edit()}
 	}
-	claim := Claim{Writer: User, Edit: r.Edit(), Until: r.Expires()}
+	claim := Claim{Writer: User, Edit: r.Edit(), Until: time.UnixMilli(max(r.Expires().UnixMilli(), 1))}
 	for rest := r.body()[renewalAt:]; rest != ""; rest = rest[1+int(rest[0]):] {
 		claim.Addresses = append(claim.Addresses, []byte(rest[1:1+int(rest[0])]))
 	}

@@ -92,6 +92,9 @@ func decodeJSON(text string) (r Row, attacked bool, err error) {
 		Attacked bool   `json:"attacked"`
 	}{Row: &r}
 	err = json.Unmarshal([]byte(text), &s)
+	if err == nil && r.hasUnknownWriter() {
+		err = errMalformed
+	}
 	if err == nil && len(s.Record) > 0 {
 		r.Version, err = record.Parse(string(s.Record))
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
@@ -38,10 +39,14 @@ func (p Packed) Unpack() (key record.Key, r Row, unsigned bool) {
 func (p Packed) unpack(r *Row, key *record.Key, signature identity.Signature) (drafted bool, err error) {
 	c := coder{shape: stream{data: p.Shape, reading: true}, own: stream{data: p.Own, reading: true}}
 	drafted = c.row(r, key, &signature)
-	if c.shape.short || c.own.short {
+	if c.shape.short || c.own.short || r.hasUnknownWriter() {
 		return false, errMalformed
 	}
 	return drafted, nil
+}
+
+func (r *Row) hasUnknownWriter() bool {
+	return slices.ContainsFunc(r.Words, func(w Word) bool { return w.Writer >= record.Writers })
 }
 
 // Stamp returns that of the row's version, which it must have.

@@ -1,0 +1,15 @@
+# A malformed row caused a panic, and some provides took the node many seconds
+
+**Found by** fuzzing, and by `scripts/inputs/worst.py`, which gives a real node's routes and commands about 1,400 inputs at their limits and at ten times those.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A stored row with an unknown writer panicked. The store's checksums would have had to pass it first | The writer was used as an index | It is refused as malformed |
+| A plain record with an expiry of 0 could not be signed again | A claim must have a time | It gets the first millisecond |
+| A provide through the IPFS router took 12 to over 40 s of processor time, with a long signature, a long peer ID in an address, or 5,500 addresses | Decoding and comparing took quadratic time | The ledger looks at no more than 255 addresses of a lease. The lengths are the router's to check |
+
+A line of 1 MiB in a list takes up to 2 s and 140 MiB, and a list gets one message for each bad line.
+
+**Cost.** None.
+
+**Tests.** The kept inputs of `FuzzDecode` in `ledger` and `FuzzParse` in `record`.
