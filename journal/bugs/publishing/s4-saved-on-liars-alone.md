@@ -21,7 +21,7 @@ Now a record is only findable if its signers may all be Sybils (`lookup/sybils.g
 | A third, and 1 in 1,000 | No violation. But the polls of `TestAKeyInADesertedHalfCanBeSaved` once showed 41% where 61% were up, and 19 receipts were refused |
 | A third, and 1 in 200 | No violation. 84% of the publishes are saved, where 98% were |
 
-**What that costs.** While under about 45% of a large network's members answer, or under a third of a small one's, publishes end as findable and not saved. If the others have left for good, that lasts for about 40 minutes. The small side of a partition saves nothing for as long.
+**What that costs.** While under about 45% of a large network's members answer, or under a third of a small one's, publishes end as findable and not saved. If the others have left for good, that lasts for about 40 minutes. So it is on the small side of a partition, where the script `records/small-side-stale` could then no longer set itself up. An owner who is itself among the eight closest signers knows that one is honest, so its record does count as saved. Accepting its receipt at any distance gave seed 70093 two stale answers.
 
 **What is left.** Sybils whom the honest leave alone for longer than that are the network. Eleven lying listers of 20 can still strike members from a district, which by arithmetic is under 6 districts in 10,000 if a fifth lie.
 
