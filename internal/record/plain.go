@@ -23,7 +23,8 @@ func (r Record) plainClaim() Claim {
 	if r.Withdrawn() {
 		return Claim{Writer: Everyone, Edit: r.Edit()}
 	}
-	claim := Claim{Writer: User, Edit: r.Edit(), Until: time.UnixMilli(max(r.Expires().UnixMilli(), 1))}
+	until := min(max(r.Expires().UnixMilli(), 1), maxEdit) // No claim can have any other.
+	claim := Claim{Writer: User, Edit: r.Edit(), Until: time.UnixMilli(until)}
 	for rest := r.body()[renewalAt:]; rest != ""; rest = rest[1+int(rest[0]):] {
 		claim.Addresses = append(claim.Addresses, []byte(rest[1:1+int(rest[0])]))
 	}

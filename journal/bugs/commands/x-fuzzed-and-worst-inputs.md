@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A stored row with an unknown writer panicked. The store's checksums would have had to pass it first | The writer was used as an index | It is refused as malformed |
-| A plain record with an expiry of 0 could not be signed again | A claim must have a time | It gets the first millisecond |
+| A plain record with an expiry of 0, or centuries ahead, could not be signed again | A claim has a narrower range of times | It gets the nearest of those |
 | A provide through the IPFS router took 12 to over 40 s of processor time, with a long signature, a long peer ID in an address, or 5,500 addresses | Decoding and comparing took quadratic time | The ledger looks at no more than 255 addresses of a lease. The lengths are the router's to check |
 
 A line of 1 MiB in a list takes up to 2 s and 140 MiB, and a list gets one message for each bad line.
