@@ -320,10 +320,11 @@ func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testi
 	}
 	w.run(membership.Lifetime)
 	// Some announcements outlast that.
-	for slices.ContainsFunc(stopped, func(n *node) bool {
+	listed := func(n *node) bool {
 		_, listed := w.nodes[0].roll.Get(n.contact.Position)
 		return listed
-	}) {
+	}
+	for end := w.now.Add(2 * time.Minute); w.now.Before(end) && slices.ContainsFunc(stopped, listed); {
 		w.run(time.Second)
 	}
 	for _, n := range stopped {

@@ -22,8 +22,8 @@ const (
 	Limit = 2 * time.Second
 	// A verdict is reused for so long, since one owner often has many keys. At least so many are remembered.
 	verdictLifetime, verdicts = 10 * time.Second, 256
-	// If under leastRate of the polls are answered, the network may be divided. Usually 85% are.
-	leastRate = 2.0 / 3
+	// If over dividedShare of the members are silent, the network may be divided. Usually 15% are.
+	dividedShare = 0.35
 )
 
 // A Checker finds out whether other peers are online.
@@ -275,7 +275,7 @@ func (k *check) judge() State {
 		switch {
 		case 2*vouchers > len(list):
 			vouched += l.backers
-		case k.enoughDeny(denials, len(list)) && denials > vouchers+k.count(list, dated):
+		case k.enoughDeny(list) && denials > vouchers+k.count(list, dated):
 			denied += l.backers
 		}
 	}
@@ -291,12 +291,15 @@ func (k *check) judge() State {
 // mayBeMisled reports whether the quickest members may be all that this peer hears, or all that it lists.
 func (c *Checker) mayBeMisled() bool { return c.ep.Strained() || c.Doubts() }
 
-// enoughDeny reports whether so many of a list's witnesses speak for all. Fewer than half could well be Sybils. While
-// many members are silent, the rest must also stand for too few to be a network of their own, with the peer in it.
-func (c *Checker) enoughDeny(denials, witnesses int) bool {
-	unheard := float64(witnesses-denials) / float64(max(witnesses, 1)) * c.members.Size()
-	divided := c.ep.Gauge.ResponseRate() < leastRate && unheard >= record.Quorum
-	return 2*denials >= witnesses && !divided
+// enoughDeny reports whether those of a list who deny the peer speak for all. Fewer than half could well be Sybils.
+// While much of the network is silent, any other witness may be there with the peer, unless too few members are left
+// to be a network. The polls stand in for the members who are not on the list.
+func (k *check) enoughDeny(list []wire.Contact) bool {
+	size, denials := k.members.Size(), k.count(list, denial)
+	others := max(size-float64(len(list)), 0)
+	silent := float64(len(list)-denials) + others*(1-k.ep.Gauge.ResponseRate())
+	divided := silent > dividedShare*size && size-float64(denials) >= record.Quorum
+	return denials == len(list) || (2*denials >= len(list) && !divided)
 }
 
 func (k *check) count(list []wire.Contact, t testimony) int {

@@ -359,3 +359,22 @@ func TestAnOwnerBeyondAPartitionIsNotOffline(t *testing.T) {
 	gauge.Assume()
 	s.expect(t, Unknown)
 }
+
+// Most of the members are an owner's witnesses here, and they say more than a few polls do.
+func TestASmallCommunityTellsAPartitionFromAQuarterThatHasStopped(t *testing.T) {
+	for _, c := range []struct {
+		size, silentWitnesses, pollsAnswered int
+		want                                 State
+	}{{20, 6, 18, Unknown}, {20, 7, 23, Unknown}, {40, 4, 21, Gone}} {
+		s := newScene(c.size, 0, false)
+		deny(s.members)
+		for _, silent := range s.members[:c.silentWitnesses] {
+			silent.Serve = rpctest.Silent
+		}
+		for i := range rpc.Samples {
+			s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i < c.pollsAnswered)
+		}
+		s.reader.Endpoint.Gauge.Assume()
+		s.expect(t, c.want)
+	}
+}
