@@ -164,3 +164,13 @@ func TestPlacedIDsDoNotSettleALookupInTheFirstSecondsOfAnOverload(t *testing.T) 
 		t.Errorf("it was settled after %v", r.took)
 	}
 }
+
+func TestPollsThatWereNeverMadeDoNotShowThatTheNetworkIsThere(t *testing.T) {
+	s := newScene()
+	serve(slices.Concat(s.members[13:], s.beyond), rpctest.Silent)
+	s.leave(8, rpctest.Silent)
+	s.us.Endpoint.Gauge.Begin()
+	if s.look().Whole() {
+		t.Error("a reader that has just started takes 21 of 44 for most")
+	}
+}

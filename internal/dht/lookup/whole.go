@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -61,8 +60,9 @@ func (l *Lookup) listedHome() keyspace.Ball {
 // the Sybils of some homes are Plenty.
 func (l *Lookup) networkIsThere() bool { return l.shareThere() > 0.5 }
 
-// shareThere returns that of the members who answer. The latest polls add to the lookup's own sample, and the home
-// weighs only as much as its seats. A small network counts as whole if too few are missing to have saved a record.
+// shareThere returns that of the members who answer. The home weighs only as much as its seats, and the latest polls
+// stand in for members whom the lookup has not asked. A small network counts as whole if too few are missing to have
+// saved a record.
 func (l *Lookup) shareThere() float64 {
 	home := l.listedHome()
 	inside := func(p *Peer) bool { return home.Has(p.Contact.Position) }
@@ -71,10 +71,16 @@ func (l *Lookup) shareThere() float64 {
 	if l.Size()-present < record.Quorum {
 		return 1
 	}
-	asked := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) })
-	heard := countIDs(l.trail.steps, func(p *Peer) bool { return !inside(p) && (p.By < 0 || p.namers > 1) && p.Replied() })
-	polled := l.Endpoint.Gauge.ResponseRate() * rpc.Samples
-	return (present + float64(heard) + polled) / (seats + float64(asked) + rpc.Samples)
+	// A peer without a list draws no fair sample itself.
+	fair := func(p *Peer) bool { return !inside(p) && (p.namers > 1 || (p.By < 0 && !l.trail.unfair)) }
+	asked := seats + float64(countIDs(l.trail.steps, fair))
+	heard := present + float64(countIDs(l.trail.steps, func(p *Peer) bool { return fair(p) && p.Replied() }))
+	if l.trail.unfair {
+		return heard / asked
+	}
+	rate, made := l.Endpoint.Gauge.Latest()
+	polls := min(float64(made), max(l.Size()-asked, 0))
+	return (heard + rate*polls) / (asked + polls)
 }
 
 // countIDs counts the members that any of the wanted peers stands for. One may have been asked in several ways, and

@@ -149,6 +149,12 @@ func (g *Gauge) SomeLateNow() bool { return g.lateShare(g.taken-Samples, g.taken
 // not been taken yet count as answered.
 func (g *Gauge) ResponseRate() float64 { return g.share(g.taken-Samples, g.taken) }
 
+// Latest is ResponseRate among only the polls that have been made, and also returns how many those are.
+func (g *Gauge) Latest() (rate float64, made int) {
+	made = min(g.taken, Samples)
+	return g.share(g.taken-max(made, 1), g.taken), made
+}
+
 // Next returns the sample that the next poll will become.
 func (g *Gauge) Next() Sample { return Sample(g.taken) }
 
