@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -75,5 +76,23 @@ func TestAFewQuickListersCannotSayThatAHomeHasNoElders(t *testing.T) {
 	s.Until(time.Minute, func() bool { return elders != nil })
 	if len(elders.Members) != len(s.members) {
 		t.Errorf("%d elders were found, and known is %t", len(elders.Members), elders.Known)
+	}
+}
+
+// Over a third have answered, so some are honest. In the larger network many homes have none of those.
+func TestAFewHonestAnswersSpeakForAHomeOnlyInASmallNetwork(t *testing.T) {
+	for size, want := range map[int]bool{45: true, 200: false} {
+		var asked trail
+		for i := range size {
+			p := asked.root(wire.Contact{})
+			asked.note(time.Time{}, p)
+			p.Contact.Position = keyspace.Point(i + 1)
+			if 100*i < 37*size {
+				p.Outcome = Routed
+			}
+		}
+		if asked.beyondSybils(time.Time{}, float64(size)) != want {
+			t.Errorf("among %d members, want %t", size, want)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -113,6 +114,10 @@ func (t *trail) beyondSybils(since time.Time, size float64) bool {
 		if did {
 			answered++
 		}
+	}
+	// That a few honest members answer shows that a holder does only where nearly everyone holds every key.
+	if size > 2*membership.HomeSize && answered < rpc.Plenty*asked {
+		return false
 	}
 	return moreThanSybils(answered, asked, size)
 }

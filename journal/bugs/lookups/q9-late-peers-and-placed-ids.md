@@ -12,8 +12,11 @@
 **Fix.** A quorum, a survivor, a group of caches and the deadline all go through `settles` in `lookup/verdict.go`. The quick way takes a majority of the home and Plenty of the controls, however many replicas there are.
 Anything less takes two more rounds and their controls. A crowded home still ends early, since no reader goes by it without its elders or a salted home.
 
-**What is left.** Chance can make Sybils most of a home and two fifths of the listers at once. That is what an ordinary day looks like too.
+**A third way** showed afterwards, among 250 simulated peers of whom 27% replayed, while nine in ten honest ones were throttled. One lookup of 6,055 was stale. It had asked 152 controls, and 58 answers were more than Sybils explain.
+That was true, but showed only that some honest member somewhere was quick. Among over 48 members it now takes Plenty as well. Three seeds then had no violation.
 
-**Cost.** Where 10 to 12 of a home answer just after an outage, a lookup takes one more round.
+**What is left.** Members who stay unheard for 25 s are taken for dead, and a home may have no quick honest member although two fifths of the network answer. Chance can make Sybils most of a home and two fifths of the listers at once. That is what an ordinary day looks like too.
 
-**Tests.** `TestPlacedIDsDoNotSettleALookupInTheFirstSecondsOfAnOverload` and `TestHonestPeersWhoAreSuddenlyLateAreNotTakenForDeadBesideAMinorityOfSybils`.
+**Cost.** Where 10 to 12 of a home answer just after an outage, a lookup takes one more round. Where under two fifths of over 48 members survive, lookups always wait for those 25 s.
+
+**Tests.** `TestAFewHonestAnswersSpeakForAHomeOnlyInASmallNetwork`, `TestPlacedIDsDoNotSettleALookupInTheFirstSecondsOfAnOverload` and `TestHonestPeersWhoAreSuddenlyLateAreNotTakenForDeadBesideAMinorityOfSybils`.
