@@ -66,6 +66,6 @@ All but the last two rows are of tests that are new since 368544a6, and were loo
 | | One feeds 15 members who have restarted with their disks | The first serves after 20 s | After 58 s |
 
 `vetoed` lacked the floor that `disputed` has, of a fifth of the witnesses. 1d7fbafb adds that, removes the rule for thinned homes, and guards against the panic. That commit was read, and of its changes only the floor was run here.
-Since 594afa78, the first of the restarted members serves after 20 s again. The decoy, the elders and the four shortcuts are [open bugs](../../docs/bugs.md#shown-by-small-histories).
+Since 594afa78, the first of the restarted members serves after 20 s again. The decoy, the elders and the four shortcuts are [open bugs](../../docs/bugs.md).
 
 Reading found no such use of the steady radius, of offering again after a collapse, or of ranking lookups above publishes. The changes to membership, NATs and the ledger, which are mostly of layout, were not reviewed.

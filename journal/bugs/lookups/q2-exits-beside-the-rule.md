@@ -33,4 +33,8 @@ Empty answers that relays bring would make up for blocked pairs, but lying relay
 In `long-partition` no answer breaks the rule `denied`, but 144 of 19,605 lookups did not find a record that had been saved beyond the partition. About three quarters of them were on the larger side, whose 70% look like an ordinary day with silent Sybils.
 The rest were on the smaller side from its twentieth minute on, as the others lapsed. To doubt for longer would time out absent keys all night wherever most members switch off in the evening.
 
+A checked history of real processes had 17 whole answers that lacked a record in a partition. I ran its seed again with the first three faults, and got 19 of 1,123. In each, the owner was among the 26 nodes that were cut off, and had had its record saved since the cut.
+Most of those records lived for 30 or 90 s, so the version from before had run out. The 12 liars answered on both sides, so each side heard over half of the members.
+With silent Sybils an ordinary day has about 70%, and by arithmetic a bar of even 58% would then time out over 1% of absent keys. So this is a limit too.
+
 **Cost.** On `promise-1k` as it is, success stayed at 100% for saved and for absent keys, and the p99 at 670 ms. That is simulated. Where two IP versions have no bridge at all, keys without records now time out.
