@@ -3,6 +3,7 @@ package lanternway
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -34,7 +35,11 @@ func TestKilledNodeKeepsAllThatItConfirmed(t *testing.T) {
 		n := start(t, Config{Dir: childDir})
 		for i := 0; ; i++ {
 			key := keyNamed(os.Getpid(), i)
-			provide(t, n, key)
+			_, err := n.Provide(t.Context(), key, Offer{})
+			if errors.Is(err, ErrFewHolders) {
+				continue // Some disk has stalled for 2 s. The call confirms nothing, so it is not counted.
+			}
+			check(t, err)
 			fmt.Println(key)
 		}
 	}
