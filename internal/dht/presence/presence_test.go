@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -377,4 +378,21 @@ func TestASmallCommunityTellsAPartitionFromAQuarterThatHasStopped(t *testing.T) 
 		s.reader.Endpoint.Gauge.Assume()
 		s.expect(t, c.want)
 	}
+}
+
+// Sixteen of 40 members are cut off with the owner. By chance they are only 4 of its witnesses, and 11 of 32 polled.
+func TestLuckySamplesMakeNoOwnerBeyondALargePartitionOffline(t *testing.T) {
+	s := newScene(40, 0, false)
+	deny(s.members)
+	for _, beyond := range s.members[Witnesses-4:][:16] {
+		beyond.Serve = rpctest.Silent
+	}
+	for i := range rpc.Samples {
+		s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i >= 11)
+	}
+	s.reader.Endpoint.Gauge.Assume()
+	got := Unknown
+	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
+	s.Advance(Limit)
+	knownbug.Shows(t, "Q8", got == Gone, "a running owner was called offline")
 }

@@ -11,7 +11,7 @@ In a partition the witnesses on the reader's side honestly hear nothing.
 
 **What failed.** I first called nobody offline while a third were silent. Then a community of 12 could not show that 6 had stopped, which is promised within 65 s.
 My second version judged that share by the 32 polls alone, and a tester wrote scripts against it from both sides, with 9 of 20 cut off and with 12 of 40 stopped. The witnesses now count for themselves, and the polls only for the other members.
-On real processes the first went from 10 false verdicts in 45 to none. The second went from 13% unknown to 8%, and still fails, since 30% is within the error of the sample.
+On real processes the first went from 10 false verdicts in 45 to none, but with 16 of 40 cut off only from 16 in 80 to 4. The second went from 13% unknown to 8%, and still fails, since 30% is within the error of the sample.
 
 **What is left.** An owner who is cut off with under a third of the members looks like one who has stopped on a day with silent Sybils.
 
