@@ -49,7 +49,7 @@ func TestALookupAmongTheDeadSoonCostsLittleMoreThanBefore(t *testing.T) {
 				n.kill()
 			}
 			nodes[0].sentPerLookup(1, time.Minute)
-			// The tries at the dead have a tenth of the default cap, which is 5 kB for each of these lookups.
+			// The tries at the dead have under a tenth of the default cap, or 5 kB for each of these lookups.
 			if sent := nodes[0].sentPerLookup(1, time.Minute); sent > calm+5000 {
 				t.Errorf("a lookup sends %d bytes, and sent %d before", sent, calm)
 			}

@@ -23,8 +23,9 @@ const (
 	retryGap, longestGap = 5 * time.Second, 30 * time.Second
 	// Through others it can wait longer, since those who reach it also copy from it.
 	longestRelayedGap = 2 * time.Minute
-	// Direct and relayed tries each have one part in goneShare of the upload cap. A request takes about tryBytes.
-	goneShare, tryBytes = 20, 400
+	// Direct tries have one part in directShare of the upload cap. Relayed ones have less, since they also take the
+	// caps of the few survivors. A request takes about tryBytes.
+	directShare, relayedShare, tryBytes = 20, 60, 400
 	// A higher cap than the default buys no more, since the relays have caps too. That takes byteTime for each byte.
 	byteTime = 10 * time.Microsecond
 )
@@ -38,14 +39,14 @@ type tries struct {
 
 func (s tries) at() time.Duration { return time.Duration(s.last) * time.Second }
 
-// take reports whether a try of so many requests is due, and if so books it. The gap between two tries is as long
+// take reports whether a try is due, and if so books it as so many requests. The gap between two tries is as long
 // as the budget is in debt, so it grows until they fit, and the member that has waited longest is never passed over.
 func (t *Table) take(s *tries, budget *timer.Bucket, requests int, longest time.Duration) bool {
 	now := t.env.Since(t.made)
 	if now < s.at()+min(max(retryGap, budget.Forgive(t.env.Now(), longestRelayedGap)), longest) {
 		return false
 	}
-	budget.Spend(t.env.Now(), goneShare*time.Duration(requests)*max(t.Takes(tryBytes), tryBytes*byteTime))
+	budget.Spend(t.env.Now(), time.Duration(requests)*max(t.Takes(tryBytes), tryBytes*byteTime))
 	s.last = int32(now / time.Second)
 	return true
 }
@@ -67,7 +68,7 @@ func (t *Table) MayAsk(c wire.Contact) bool {
 	if s.direct.at() < t.returned {
 		longest = retryGap // Once one of them is back, the others may be too.
 	}
-	due := t.take(&s.direct, &t.directTries, 1, longest)
+	due := t.take(&s.direct, &t.directTries, directShare, longest)
 	t.silent.Put(c.Position, s)
 	return due
 }
@@ -80,7 +81,8 @@ func (t *Table) MayFetch(position keyspace.Point) bool {
 	s, _ := t.silent.Get(position)
 	due := true
 	if s.relayed.failed >= freeFetches {
-		due = t.take(&s.relayed, &t.relayedTries, 4, longestRelayedGap) // Two relays are asked, and each passes that on.
+		// Two relays are asked, and each passes that on.
+		due = t.take(&s.relayed, &t.relayedTries, 4*relayedShare, longestRelayedGap)
 	} else if second := int32(t.env.Since(t.made) / time.Second); second > s.relayed.last {
 		s.relayed = tries{s.relayed.failed + 1, second} // The tries of one second count once.
 	}
