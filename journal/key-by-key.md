@@ -45,4 +45,4 @@ A liar can pose as such a holder once for each time that most of a home restarts
 | The holder stops before an update has reached most of a home on old disks | A home that has merely restarted, beside a liar or a member that has left. A time-out would hide every saved record there for half an hour |
 | The key also has a live record of an owner whose edits were not missed | A liar that has put a record of its own under the key |
 
-Both have a test that is expected to fail. Three liars in the home still let a reader settle without the holder, as they can whenever it has no path to an honest one.
+Both have a test that is expected to fail. Three liars in the home, or one that poses as a second holder which has given all it had, still let a reader settle without the holder. Liars can do that whenever it has no path to an honest one.

@@ -54,7 +54,7 @@ func (ss *sources) told(s *source, compared *wire.Compared, radius keyspace.Dist
 // noteOrigin tells a holder of what the peer has missed from the many who only pass that on.
 func (ss *sources) noteOrigin(s *source, stayed bool) {
 	if (stayed && ss.inDebt(s)) || ss.owesMuch(s) {
-		s.origin, ss.knowsOrigin = true, true
+		s.origin = true
 	}
 }
 

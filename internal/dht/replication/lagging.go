@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -116,22 +115,6 @@ func (ss *sources) fills(s *source) bool {
 }
 
 func (ss *sources) anyFills() bool { return slices.ContainsFunc(ss.all, ss.fills) }
-
-// needsUnnamed reports whether a peer that lags needs more sources at a point than an answer names, and cannot yet
-// tell which matter. A reader who has heard the named would take it to lack nothing. Liars can bring that about, so it
-// counts only for indispensableFor.
-func (ss *sources) needsUnnamed(point keyspace.Point) bool {
-	if !ss.r.lags() || ss.knowsOrigin || ss.r.env.Since(ss.r.catchUp.fell) >= indispensableFor {
-		return false
-	}
-	needed := 0
-	for _, s := range ss.all {
-		if ss.needed(s) && ss.covers(s, point) {
-			needed++
-		}
-	}
-	return needed > wire.MaxSources
-}
 
 // indispensable reports whether a reader should rather time out than go by the peer's word without a source's.
 func (ss *sources) indispensable(s *source) bool {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -111,21 +110,18 @@ func TestAMemberThatLagsNamesTheHolderBeforeThoseWhoPassItsRecordsOn(t *testing.
 	}
 }
 
-func TestAMemberThatLagsCountsForNoQuorumUntilItKnowsWhichOfManySourcesToName(t *testing.T) {
+func TestOfManySourcesAMemberFirstNamesOneWhoseSampleItHasMissed(t *testing.T) {
 	s, laggard, _, passOn := newLaggard()
 	laggard.sources.caughtUp = s.Now()
 	passOn()
-	if duty := laggard.Duty(s.point); duty != storage.Behind {
-		t.Errorf("it needs nine sources, names three, and has duty %d", duty)
-	}
 	owes := &wire.Compared{Owing: true}
 	for i := range wire.MaxOwed {
 		owes.Owed = append(owes.Owed, wire.Listing{Place: wire.Place{Point: keyspace.Point(i)}, Seq: 1})
 	}
 	origin := laggard.sources.find(s.nodes[5].Position)
 	laggard.sources.told(origin, owes, keyspace.Everywhere)
-	if laggard.Duty(s.point) != storage.Lagging || laggard.sources.name(s.point)[0].Position != origin.position {
-		t.Errorf("it has duty %d, and names %v", laggard.Duty(s.point), laggard.sources.name(s.point))
+	if named := laggard.sources.name(s.point); named[0].Position != origin.position {
+		t.Errorf("it names %v", named)
 	}
 }
 

@@ -72,8 +72,6 @@ type sources struct {
 	// corrections are those that anyone has brought, and mended is where the peer has had them all. See debts.go.
 	corrections edits
 	mended      []keyspace.Ball
-	// knowsOrigin says that some source has been one since the peer fell behind.
-	knowsOrigin bool
 	// savedDebts is as the disk has it.
 	savedDebts string
 }

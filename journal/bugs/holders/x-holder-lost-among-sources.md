@@ -6,14 +6,15 @@
 
 **Cause.** At the least cap each member needs dozens of sources, who mostly pass records on. An answer names three. Readers heard those, and took the home to lack nothing.
 
-**Fix.** A source that lacks nothing itself, or most of whose sample the member has missed, is named first. Until a member that lags knows such a one, it counts for no quorum if it needs more than it can name.
+**Fix.** A source that lacks nothing itself, or most of whose sample the member has missed, is named first.
 
 | Rule | Wrong in the first minute, of 3,604 | Time-outs in the next 40 s |
 |---|---|---|
 | Before | 98 | 1% |
 | Count for no quorum while more are needed than can be named | 4 | 45% |
-| **The same, until the likely holder is known** | 8, and none of them "not found" | 1% |
+| The same, until the likely holder is known | 5 to 8 | 1%. But at the default cap all lookups of the first 6 s timed out, where a quarter had |
+| **Only name the likely holder first** | 8, and none of them "not found" | Within the test's bound |
 
-**Cost.** Four liars can keep a home that has restarted from answering while it lags, for 3 minutes at most. One that feeds it could already. The 8 old versions are what is left of U3: most of the home had had no update yet.
+**Cost.** None was seen. The 8 old versions were not traced. They are probably what is left of U3, where most of the home has had no update yet.
 
-**Tests.** `TestAMemberThatLagsCountsForNoQuorumUntilItKnowsWhichOfManySourcesToName`.
+**Tests.** `TestOfManySourcesAMemberFirstNamesOneWhoseSampleItHasMissed`.
