@@ -109,3 +109,12 @@ func (t *Tracker) noteUnreportedEnd(a announce) {
 		t.stop(a, stopped)
 	}
 }
+
+// replyToFalseStop returns the error, if any, for a stop of a torrent that is running. Only libtorrent needs one to
+// announce again. Transmission would repeat its stop for ever, and announce nothing else.
+func replyToFalseStop(a announce) error {
+	if slices.Contains(onLibtorrent, a.program) {
+		return errResumed
+	}
+	return nil
+}
