@@ -4,11 +4,18 @@ Each page says how one bug showed, its cause, its fix and what that cost. Pages 
 says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists what is open now.
 
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
-their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) has the later ones.
+their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) and [leads-since-da6697dd.md](leads-since-da6697dd.md) have the later ones.
 
 ## Keeping records
 
-- [U8: sleepers who return with empty disks end the doubt about the rest (open)](holders/u8-unheard-holders-are-forgotten.md)
+- [An update from a later backup ended the doubt about its key](holders/x-backups-of-two-ages.md)
+- [Liars who said "more" and sent nothing held up every join](holders/x-empty-replies-hold-up-joins.md)
+- [Members who needed many sources named the wrong three](holders/x-holder-lost-among-sources.md)
+- [Among nearly full neighbours, repair hardly reached a library of over 745 records](holders/x-library-above-the-tiers.md)
+- [A member whose disk took writes again did not catch up](holders/x-no-catching-up-after-failed-disk.md)
+- [A restart revived the doubt about a holder whose updates had all come from another](holders/x-restart-revives-paid-debt.md)
+- [Three members who came back late outvoted six who knew that they were behind](holders/x-three-late-members.md)
+- [U8: sleepers who returned with empty disks ended the doubt about the rest](holders/u8-unheard-holders-are-forgotten.md)
 - [X: a holder's work grew with the square of the number of a key's homes](holders/x-aligning-homes-is-quadratic.md)
 - [U3: a member spoke before it had caught up](holders/u3-speaking-before-catching-up.md)
 - [U6: a small community's founder that has lost its store never says "not found" again](holders/u6-founder-doubts-for-good.md)
@@ -44,6 +51,12 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Publishing
 
+- [T10: holders forgot the versions that a restored owner had displaced](publishing/t10-displaced-versions-forgotten.md)
+- [T11: a list that was given offline under a slow clock loses to an earlier word (no design can avoid it)](publishing/t11-unsent-word-with-a-slow-date.md)
+- [Leads on owners that could lose or undo a word, and what came of each](publishing/x-leads-on-owners.md)
+- [A backup that was restored while all others were off took a pointer back](publishing/x-lone-restore-takes-pointer-back.md)
+- [One start without the identity erased all pointers](publishing/x-new-identity-erases-pointers.md)
+- [A failed call for once lifted a backup's word on three holders' say](publishing/x-three-holders-lift-old-word.md)
 - [X: a publish took members with slow disks for gone](publishing/x-slow-disks-taken-for-gone.md)
 - [S4: "saved" rested on liars alone](publishing/s4-saved-on-liars-alone.md)
 - [T1: a restored backup overwrote saved updates](publishing/t1-backup-undoes-updates.md)
@@ -118,7 +131,13 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Lookups
 
-- [W5: watches cost too much in an outage, and keep a needless cursor after it (open)](lookups/w5-watches-in-an-outage.md)
+- [Q2: six ways to "not found" went around the rule of evidence](lookups/q2-exits-beside-the-rule.md)
+- [Q3: the deadline let a far copy stand in for a member who was busy](lookups/q3-far-copy-beside-a-busy-member.md)
+- [Q9: quick liars settled lookups in the first seconds of an overload](lookups/q9-late-peers-and-placed-ids.md)
+- [Q9: an old version ended the tries to reach a blocked survivor](lookups/q9-liars-end-the-relays.md)
+- [Members who were off used up their subnet's places, and hid its survivor](lookups/x-subnet-hides-survivors.md)
+- [Polls that were never made let the small side of a partition deny records](lookups/x-unmade-polls-deny-records.md)
+- [W5: watches cost too much in an outage, and keep a needless cursor after it](lookups/w5-watches-in-an-outage.md)
 - [Q1: long records had a reader take honest holders for liars](lookups/q1-long-records-frame-holders.md)
 - [Q2: holders who were not heard counted as having nothing](lookups/q2-silence-taken-for-absence.md)
 - [Q3: a timer ended a lookup with the liars' answer](lookups/q3-timers-ended-lookups.md)
@@ -157,6 +176,10 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Pages, crowds and caches
 
+- [Q9: a few quick listers hid a crowded key's elders](pages/q9-few-listers-hide-the-elders.md)
+- [Q9: old versions beside crowds, early ends of walks, and short pages](pages/q9-what-is-left.md)
+- [Q9: among many liars, first pages left out the oldest providers](pages/q9-withholders-raise-the-bar.md)
+- [New: a walk through caches passed over saved owners](pages/x-cached-cursor-skips-owners.md)
 - [Q5: liars overtook a new IPNS name, and readers then got its old value](pages/q5-new-name-is-overtaken.md)
 - [Q6: eight liars were given every spot check of a key](pages/q6-liars-take-spot-checks.md)
 - [K10: a key's first providers lost their places for good](pages/k10-seniors-lost.md)
@@ -182,13 +205,17 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Joining, links and addresses
 
+- [S2: a home that Sybils had filled stood in for a newcomer's one honest guide](membership/s2-dense-home-for-a-guide.md)
+- [A light client without a usable count trusted whoever answered](membership/x-light-client-without-a-count.md)
+- [A link that was made while all were off named only its maker's first contacts](membership/x-link-forgets-members.md)
+- [Time ended a newcomer's doubt, and its hearing of its bootstrap peers](membership/x-time-ends-doubt.md)
 - [S1: newcomers counted each other towards the size in their link (partly fixed)](membership/s1-newcomers-count-each-other.md)
 - [S10: one bootstrap peer that left long ago stops a newcomer without a link (open)](membership/s10-stale-bootstrap-peer.md)
 - [S2: a newcomer without a count trusted whoever answered (partly fixed)](membership/s2-only-liars-answer.md)
 - [S3: twenty IDs around a key told a light client the network's size](membership/s3-light-client-believes-size.md)
 - [S5: a member with an open port called itself unreachable for half an hour](membership/s5-open-port-in-doubt.md)
 - [S6: liars got half of the places in links](membership/s6-sources-fill-invitations.md)
-- [S7: a moved founder invited to its old address, and its second machine can do nothing (partly fixed)](membership/s7-moved-founder.md)
+- [S7: a moved founder invited to its old address, and its second machine could do nothing (partly fixed)](membership/s7-moved-founder.md)
 - [S9: a light client with only IPv6 times out where most members have only IPv4 (open)](membership/s9-ipv6-light-client.md)
 - [A founder in a VPN put its machine's own address in links](membership/x-link-shows-home-address.md)
 - [X: after a raise at short notice, the few who had taken it up could not look up](membership/x-raised-members-time-out.md)
@@ -235,6 +262,9 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Who is online
 
+- [Q8: a third of the witnesses made a running owner offline](presence/q8-a-third-of-the-witnesses.md)
+- [Q8: a replayed heartbeat took back a move](presence/q8-replay-takes-back-a-move.md)
+- [`find` called a URL on another host unreachable because of its owner's router](presence/x-url-called-unreachable.md)
 - [Q8: running owners were called offline, and a blocked owner hid the one who was online](presence/q8-running-owners-called-offline.md)
 - [N1: a running peer was called offline](presence/n1-running-peer-offline.md)
 - [A flood from forged addresses had a running node shown as offline](presence/x-flood-makes-peer-offline.md)
@@ -270,6 +300,9 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Overload and floods
 
+- [New: a hot key's lookups failed among 20% liars](overload/x-hot-key-fails-among-liars.md)
+- [X1: brief records lapsed behind their owner's library](overload/x1-brief-records-wait-behind-a-library.md)
+- [X5: holders that 10,000 IDs flood could not begin their own lookups](overload/x5-flooded-holders-begin-no-lookups.md)
 - [X: when 45% of the members survived, some lookups timed out at first](overload/x-survivors-time-out-at-first.md)
 - [X1: while peers answered late, records expired although their owners were renewing them](overload/x1-late-peers-lose-renewals.md)
 - [X2: a small network under an upload cap stayed jammed after an outage](overload/x2-survivors-stay-jammed.md)
@@ -291,6 +324,11 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Disks and logs
 
+- [A member that had lost part of its store spoke for all of it](disks/x-damaged-member-stays-whole.md)
+- [A second node could start in a folder whose `lock` had been deleted](disks/x-deleted-lock.md)
+- [A call of `SetNames` that waited for another called a sound disk stalled](disks/x-names-wait-for-ever.md)
+- [On a file system without modes, every start after the first was refused](disks/x-no-file-modes.md)
+- [Reads that waited behind four stuck ones never timed out](disks/x-reads-behind-stuck-ones.md)
 - [U1: one second of read errors made a large holder drop its records, and delete their files](disks/u1-read-error-taken-for-loss.md)
 - [U2: after a failed sync and a restart, a holder signed for records that were not on its disk](disks/u2-failed-sync-and-restart.md)
 - [U4: a reader that had lost `marks` hid a record's renewals for good](disks/u4-lost-marks-hide-renewals.md)
@@ -316,6 +354,10 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## BitTorrent and IPFS programs
 
+- [Attaching a client that hangs ended in "context deadline exceeded"](leases/x-attach-hangs-without-a-cause.md)
+- [A libp2p host was hidden or refused because of its own earlier runs](leases/x-host-behind-its-earlier-runs.md)
+- [Transmission sent only stops once one had been refused](leases/x-transmission-repeats-stops.md)
+- [Y4: a departed client's library stayed published while its node kept restarting](leases/y4-silence-began-anew.md)
 - [X: an offer that had run out was still returned beside a lease](leases/x-ended-offer-rides-on-lease.md)
 - [X: a lease that did not fit had its record renewed without end](leases/x-unfitting-lease-renews-for-ever.md)
 - [Y1: a node's third IPFS program was never given to readers, and a fifth ended the first](leases/y1-later-programs-unseen.md)
@@ -354,7 +396,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [If the node was off when Kubo's round began, all of Kubo's files vanished for 20 hours](leases/x-restart-in-kubos-round.md)
 - [After a restore, a stopped client's port was renewed for ever](leases/x-restore-renews-clients-port.md)
 - [After a restore, a client's stop withdrew a later offer by hand](leases/x-restored-stop-withdraws-later-offer.md)
-- [A torrent that is resumed while its stop is unanswered stays withdrawn for five minutes (open)](leases/x-resume-during-stop.md)
+- [A torrent that is resumed while its stop is unanswered stays withdrawn for five minutes](leases/x-resume-during-stop.md)
 - [rtorrent does not hear of a later seeder for over five minutes](leases/x-rtorrent-hears-late.md)
 - [Two machines' clients with the same port were one client](leases/x-same-port-two-machines.md)
 - [When one of two qBittorrents quit, the other's torrent was withdrawn](leases/x-second-copy-quits.md)
@@ -373,6 +415,12 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## VPNs and the local doors
 
+- [The rule for VPNs stored guesses, and both published and withdrew by them](vpns-and-doors/x-guesses-were-remembered.md)
+- [What became of the leads about the gateways](vpns-and-doors/x-leads-of-the-gateways.md)
+- [A provide with a long signature or very many addresses took a core for many seconds](vpns-and-doors/x-long-provide-takes-seconds.md)
+- [A PPP link beside another gateway cannot be told from a VPN](vpns-and-doors/x-ppp-line-or-vpn.md)
+- [The smaller rule for VPNs leaked in four ways, and lost records in three](vpns-and-doors/x-unknown-regressions.md)
+- [The node had a withheld Kubo dial providers from the home](vpns-and-doors/x-withheld-kubo-made-to-dial.md)
 - [The round that the node asks of Kubo in a VPN published the home's addresses](vpns-and-doors/x-forced-round-shows-home.md)
 - [A DSL line that is dialled beside another link passes for a VPN](vpns-and-doors/x-line-beside-link.md)
 - [An open client is withdrawn if a namesake in a VPN starts before it](vpns-and-doors/x-open-namesake.md)
@@ -414,12 +462,17 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A second upgrade forgot that Kubo was bound to a VPN](vpns-and-doors/x-second-upgrade-forgets-vpn.md)
 - [`status` printed a token that was given in the node's URL](vpns-and-doors/x-status-prints-token.md)
 - [One member could take an honest Kubo's place](vpns-and-doors/x-stranger-hijacks-kubo-provider.md)
-- [When its VPN comes back, a Kubo's records have the home address for some seconds (open)](vpns-and-doors/x-vpn-back-publishes-home.md)
+- [When its VPN comes back, a Kubo's records have the home address for some seconds](vpns-and-doors/x-vpn-back-publishes-home.md)
 - [While the home link was down, the tracker accepted a client in a VPN](vpns-and-doors/x-vpn-check-fails-open.md)
 - [Kubo's records stayed without addresses when its VPN came back under another name](vpns-and-doors/x-vpn-returns-renamed.md)
 
 ## Commands, the Go library and packages
 
+- [A malformed row caused a panic, and some provides took the node many seconds](commands/x-fuzzed-and-worst-inputs.md)
+- [Lists published private torrents, lost rows, or refused what once worked](commands/x-leads-on-lists.md)
+- [A node whose peers had all stopped looked well for 18 s](commands/x-page-looks-well-for-18-s.md)
+- [A table's column of private torrents was missed or misread](commands/x-private-column-misread.md)
+- [Settings were dropped without a word](commands/x-settings-dropped-in-silence.md)
 - [A row that was marked private was published if it had a cell too many or too few](commands/x-private-rows-are-published.md)
 - [On a machine with only IPv6, `attach` cut qBittorrent off from the tracker](commands/x-attach-without-ipv4.md)
 - [X: `find` gave up on a node that was starting, or was still looking](commands/x-find-gives-up-early.md)

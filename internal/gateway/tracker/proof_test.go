@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -93,4 +94,18 @@ func TestSlowHandshakesHoldUpNoBurstOfRealAnnouncesAndLetInNoBurstOfForgedOnes(t
 			}
 		}
 	})
+}
+
+func TestOnlyLibtorrentIsRefusedAStopOfARunningTorrent(t *testing.T) {
+	for agent, refused := range map[string]bool{"Transmission/3.00": false, "qBittorrent/4.5.2": true} {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			tracker.room.serves = func(context.Context, netip.AddrPort, string) bool { return true }
+			torrent := fmt.Sprintf("info_hash=%020d&port=6881&numwant=0", 0)
+			get(tracker, torrent+"&key=own", "User-Agent", agent)
+			reply := get(tracker, torrent+"&event=stopped&key=other", "User-Agent", agent).Body.String()
+			if strings.Contains(reply, "failure reason") != refused {
+				t.Errorf("%s was told %q", agent, reply)
+			}
+		})
+	}
 }
