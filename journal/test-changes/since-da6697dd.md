@@ -43,7 +43,7 @@ fix-gateways/TESTS.md has a tester's review of those up to 83120da4.
 - Deleted: TestTheHomesAddressIsRememberedInAVPN with its mechanism, and egress's half of the upnp-in-vpn knownbug, whose fix is in ipfs.
 - Not reviewed: Y4's library test now clears the fake ledger's memos at a restart, as a real one does, and also holds a live client.
 - The two lost lease tests have successors: TestAStopInAFullTableTakesEffectAfterARestart and TestABadCallLeavesALeaseAlone. TestARoundWhosePublishesFailKeepsEveryLeaseThroughARestart covers the failing round.
-- **Not tightened:** TestNATMatrix's 6 minutes (qBittorrent announces again only after five), the 228 datagrams and the 5 lookups (both follow changes of design in journal/test-changes/introductions.md), and boxo's own network. I read their reasons and did not try the old bounds. TestNoLeaks has had its node that is not root since session 1.
+- **Not tightened:** TestNATMatrix's 6 minutes (qBittorrent announces again only after five), the 228 datagrams and the 5 lookups (both follow changes of design in journal/test-changes/introductions.md), and boxo's own network. I read their reasons and did not try the old bounds. TestNoLeaks has had its node that is not root since before da6697dd.
 
 ## The work on newcomers
 
@@ -184,3 +184,7 @@ These were read and not run.
 | 8dd8ab8c | `openGate` | It gains a method, and no check changes. |
 
 The new `TestAStopOfATorrentThatTheClientServesEndsNothing` checks the lease and not the reply, so it misses resumed-transmission-only-sends-stops.
+
+## What is left unchecked
+
+Seed 74 lost its mark as an expected failure when it passed, and has it again, since it denies a record on other dice. The weaker tests that the verdicts above name have not all been restored. Nobody else has read 749149e8.

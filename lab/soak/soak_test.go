@@ -50,15 +50,22 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	if r.Scenario == "soak-1090203" && !*large {
 		knownbug.Shows(t, "X2", r.Lookups.TimedOut > r.Lookups.Count/20, "over a twentieth of the lookups timed out")
 	}
-	if *large || r.Scenario != "soak-166" {
+	switch {
+	case *large:
 		return &r
-	}
-	// On some dice the last survivors all change their addresses, and no client has a path to any of them.
-	if r.Violations.Denied == r.CutOff.Denied {
+	case r.Scenario == "soak-74":
+		knownbug.Shows(t, "Q2", r.Violations.Denied > 0, "answers denied a saved record")
 		r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
-	}
-	if r.Violations.Lost == r.CutOff.Lost {
-		r.Violations.Lost, r.CutOff.Lost, r.Stranded.Lost = 0, 0, 0
+	case r.Scenario == "soak-166":
+		// On some dice the last survivors all change their addresses, and no client has a path to any of them.
+		if r.Violations.Denied == r.CutOff.Denied {
+			r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
+		}
+		if r.Violations.Lost == r.CutOff.Lost {
+			r.Violations.Lost, r.CutOff.Lost, r.Stranded.Lost = 0, 0, 0
+		}
+	default:
+		return &r
 	}
 	missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })
 	whole := r.Storm == nil && r.CutShort == ""
