@@ -262,6 +262,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Who is online
 
+- [A stopped owner stayed unknown when 6 of 18 members had stopped too](presence/x-six-gone-of-eighteen.md)
 - [Q8: a third of the witnesses made a running owner offline](presence/q8-a-third-of-the-witnesses.md)
 - [Q8: a replayed heartbeat took back a move](presence/q8-replay-takes-back-a-move.md)
 - [`find` called a URL on another host unreachable because of its owner's router](presence/x-url-called-unreachable.md)

@@ -298,7 +298,7 @@ func (k *check) enoughDeny(list []wire.Contact) bool {
 	size, denials := k.members.Size(), k.count(list, denial)
 	others := max(size-float64(len(list)), 0)
 	silent := float64(len(list)-denials) + others*(1-k.ep.Gauge.ResponseRate())
-	divided := silent > dividedShare*size && size-float64(denials) >= record.Quorum
+	divided := silent > dividedShare*size && silent >= record.Quorum
 	return denials == len(list) || (2*denials >= len(list) && !divided)
 }
 
