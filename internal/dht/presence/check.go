@@ -2,6 +2,7 @@ package presence
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -298,7 +299,7 @@ func (k *check) enoughDeny(list []wire.Contact) bool {
 	size, denials := k.members.Size(), k.count(list, denial)
 	others := max(size-float64(len(list)), 0)
 	silent := float64(len(list)-denials) + others*(1-k.ep.Gauge.ResponseRate())
-	divided := silent > dividedShare*size && silent >= record.Quorum
+	divided := silent > dividedShare*size && math.Round(silent) >= record.Quorum
 	return denials == len(list) || (2*denials >= len(list) && !divided)
 }
 
