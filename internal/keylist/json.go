@@ -125,8 +125,18 @@ func (j *jsonList) next() json.Token {
 }
 
 // word moves past the next value, and returns it as text unless it is null, a list or an object.
-func (j *jsonList) word() string {
+func (j *jsonList) word() string { return j.wordFrom(j.next()) }
+
+// remark reads the value of a field. A list or an object does not say that a torrent is public.
+func (j *jsonList) remark(about *remarks, field string) {
 	token := j.next()
+	_, nests := token.(json.Delim)
+	about.private = about.private || (nests && privateHeading.MatchString(field))
+	about.take(field, j.wordFrom(token))
+}
+
+// wordFrom is like word, for a value that begins with token.
+func (j *jsonList) wordFrom(token json.Token) string {
 	if _, nests := token.(json.Delim); !nests && token != nil {
 		return fmt.Sprint(token)
 	}
@@ -200,7 +210,7 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 				own, found = append(own, Entry{Content: c}), true
 			}
 		default:
-			about.take(field, j.word())
+			j.remark(&about, field)
 		}
 	}
 	j.next()
@@ -248,7 +258,7 @@ func (j *jsonList) remarks() (about remarks) {
 		j.next()
 	case json.Delim('{'):
 		for j.more() {
-			about.take(j.word(), j.word())
+			j.remark(&about, j.word())
 		}
 		j.next()
 	}

@@ -48,6 +48,8 @@ var (
 	namedLink  = regexp.MustCompile(`(?i)^magnet:\S*[?&]dn=`)
 	// asText is how a spreadsheet is told that some digits are no number.
 	asText = regexp.MustCompile(`^(?:="(\w+)"|'(\w+))$`)
+	// emphasized is a few words that Markdown shows in bold, in italics or as code.
+	emphasized = regexp.MustCompile("^[*_`]+([[:alnum:]][\\w ?-]{0,14}?)[*_`]+$")
 	// trailingComment begins after blank space, since a URL may have a # in it.
 	trailingComment = regexp.MustCompile(`\s+(#|//)(\s.*|\w.*)?$`)
 )
@@ -98,7 +100,7 @@ func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 			}
 			return contents, err
 		}
-		if areHeadings(cells, delimiter) {
+		if areHeadings(cells, delimiter) && !t.lacksKey(cells, delimiter) {
 			t.headings, t.delimiter, t.private = cells, delimiter, privateColumn{}
 			return nil, nil
 		}
@@ -199,8 +201,27 @@ func split(line string, delimiter rune) (cells []string) {
 	}
 	for i, cell := range cells {
 		cells[i] = asText.ReplaceAllString(strings.TrimSpace(cell), "$1$2")
+		if plain := emphasized.ReplaceAllString(cells[i], "$1"); plain != cells[i] && isWordOfTables(plain) {
+			cells[i] = plain
+		}
 	}
 	return cells
+}
+
+// isWordOfTables reports whether a cell is a heading that matters, or a mark of privacy, and so hardly a name.
+func isWordOfTables(cell string) bool {
+	words := []*regexp.Regexp{keyHeading, nameHeading, privateHeading, notPrivate, saysYes}
+	return slices.ContainsFunc(words, func(word *regexp.Regexp) bool { return word.MatchString(cell) })
+}
+
+// lacksKey reports whether cells are a row of the present table whose key is missing, whatever its name may be.
+func (t *table) lacksKey(cells []string, delimiter rune) bool {
+	if delimiter != t.delimiter || len(cells) != len(t.headings) {
+		return false
+	}
+	isEmpty := cells[slices.IndexFunc(t.headings, keyHeading.MatchString)] == ""
+	hasOneHeading := countUnknownHeadings(cells) == len(cells)-1 && !slices.ContainsFunc(cells, privateHeading.MatchString)
+	return isEmpty && hasOneHeading
 }
 
 // contentsOf returns what a row names, which is nothing if no cell is a key.

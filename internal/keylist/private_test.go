@@ -1,0 +1,34 @@
+package keylist
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAPrivateMarkIsNotLostToTheFormOfItsList(t *testing.T) {
+	hashes := strings.NewReplacer("AAA", strings.Repeat("a1", 20), "BBB", strings.Repeat("b2", 20))
+	for list, want := range map[string][]string{
+		`{"hash":["AAA","BBB"],"private":[false,true]}`:                          {"private", "private"},
+		`{"AAA":{"private":{"value":true}},"BBB":{"private":null}}`:              {"private", "public"},
+		`{"hash":"AAA","name":["x"],"tags":["private"]}`:                         {"public"},
+		"| **Hash** | **Private** |\n|---|---|\n| AAA | no |\n| BBB | yes |":     {"public", "private"},
+		"| `hash` | _private_ |\n|---|---|\n| AAA | **no** |\n| BBB | **yes** |": {"public", "private"},
+		"hash,name,private\n,Keys,no\nAAA,a,no\nBBB,b,yes":                       {"error", "public", "private"},
+	} {
+		var got []string
+		for e := range Read(strings.NewReader(hashes.Replace(list)), func(string) bool { return false }) {
+			switch {
+			case e.Err != nil:
+				got = append(got, "error")
+			case e.Private:
+				got = append(got, "private")
+			default:
+				got = append(got, "public")
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s\ngives %v, want %v", list, got, want)
+		}
+	}
+}
