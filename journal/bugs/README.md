@@ -4,7 +4,7 @@ Each page says how one bug showed, its cause, its fix and what that cost. Pages 
 says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists what is open now.
 
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
-their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) and [leads-since-da6697dd.md](leads-since-da6697dd.md) have the later ones.
+their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md), [leads-since-da6697dd.md](leads-since-da6697dd.md) and [leads-since-da7dc983.md](leads-since-da7dc983.md) have the later ones.
 
 ## Keeping records
 
@@ -507,5 +507,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [`attach --undo` withdrew another machine's client](commands/x-undo-hides-other-machine.md)
 - [`attach --undo` left a tracker that had been given with `--tracker`](commands/x-undo-misses-given-tracker.md)
 - [A file of names that could not be read stopped the node](commands/x-unreadable-names.md)
+- [A row without a key was taken for new headings](commands/x-row-taken-for-headings.md)
+- [A list's mark of a private torrent was lost to its form](commands/x-private-mark-lost-to-form.md)
 - [With a version 2 info hash in hex, `find --cursor` ended early and the page found nobody](commands/x-v2-cursor-ends-early.md)
 - [A version 2 info hash in hex was another key than its magnet link](commands/x-v2-hash-is-another-key.md)
