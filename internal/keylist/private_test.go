@@ -15,6 +15,11 @@ func TestAPrivateMarkIsNotLostToTheFormOfItsList(t *testing.T) {
 		"| **Hash** | **Private** |\n|---|---|\n| AAA | no |\n| BBB | yes |":     {"public", "private"},
 		"| `hash` | _private_ |\n|---|---|\n| AAA | **no** |\n| BBB | **yes** |": {"public", "private"},
 		"hash,name,private\n,Keys,no\nAAA,a,no\nBBB,b,yes":                       {"error", "public", "private"},
+		"hash,name,private\nAAA,a,no\nhash,private,name\nBBB,yes,":               {"public", "private"},
+		"hash,private\nAAA,no\nhash,private\nBBB,yes":                            {"public", "private"},
+		"hash,private\nAAA,yes\nhash,name\nBBB,b":                                {"private", "public"},
+		"hash,name,private\nmagnet,a,no\nBBB,b,yes":                              {"error", "private"},
+		"**Name**  **Hash**  **Private**\na  AAA  **no**\nb  BBB  yes":           {"public", "private"},
 	} {
 		var got []string
 		for e := range Read(strings.NewReader(hashes.Replace(list)), func(string) bool { return false }) {

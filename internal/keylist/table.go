@@ -94,7 +94,8 @@ func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 	}
 	for _, delimiter := range t.delimitersFor(line) {
 		cells := cellsBy(delimiter)
-		if contents, err := t.contentsOf(cells, delimiter); len(contents) > 0 || err != nil {
+		contents, err := t.contentsOf(cells, delimiter)
+		if isRow := len(contents) > 0 || err != nil; isRow && !t.headsKeysAgain(cells, delimiter) {
 			if delimiter == ';' {
 				t.lastRow = cells
 			}
@@ -186,7 +187,7 @@ func (t *table) delimitersFor(line string) (candidates []rune) {
 
 func split(line string, delimiter rune) (cells []string) {
 	if delimiter == ' ' {
-		return strings.Fields(trailingComment.ReplaceAllString(line, ""))
+		return withoutEmphasis(strings.Fields(trailingComment.ReplaceAllString(line, "")))
 	}
 	line = strings.TrimRight(line, " ")
 	row := csv.NewReader(strings.NewReader(line + string(delimiter)))
@@ -201,7 +202,14 @@ func split(line string, delimiter rune) (cells []string) {
 	}
 	for i, cell := range cells {
 		cells[i] = asText.ReplaceAllString(strings.TrimSpace(cell), "$1$2")
-		if plain := emphasized.ReplaceAllString(cells[i], "$1"); plain != cells[i] && isWordOfTables(plain) {
+	}
+	return withoutEmphasis(cells)
+}
+
+// withoutEmphasis takes Markdown's emphasis off the headings and marks among cells.
+func withoutEmphasis(cells []string) []string {
+	for i, cell := range cells {
+		if plain := emphasized.ReplaceAllString(cell, "$1"); plain != cell && isWordOfTables(plain) {
 			cells[i] = plain
 		}
 	}
@@ -214,14 +222,25 @@ func isWordOfTables(cell string) bool {
 	return slices.ContainsFunc(words, func(word *regexp.Regexp) bool { return word.MatchString(cell) })
 }
 
+// headsKeysAgain reports whether cells have a heading where the present table has its keys, as where lists were joined.
+func (t *table) headsKeysAgain(cells []string, delimiter rune) bool {
+	at := slices.IndexFunc(t.headings, keyHeading.MatchString)
+	isHeaded := delimiter == t.delimiter && at < len(cells) && keyHeading.MatchString(cells[at])
+	return isHeaded && !hasOneHeading(cells) && !slices.ContainsFunc(cells, partOfKey.MatchString)
+}
+
 // lacksKey reports whether cells are a row of the present table whose key is missing, whatever its name may be.
 func (t *table) lacksKey(cells []string, delimiter rune) bool {
 	if delimiter != t.delimiter || len(cells) != len(t.headings) {
 		return false
 	}
 	isEmpty := cells[slices.IndexFunc(t.headings, keyHeading.MatchString)] == ""
-	hasOneHeading := countUnknownHeadings(cells) == len(cells)-1 && !slices.ContainsFunc(cells, privateHeading.MatchString)
-	return isEmpty && hasOneHeading
+	return isEmpty && hasOneHeading(cells)
+}
+
+// hasOneHeading reports whether just one of cells is a known heading, which a row may have by chance.
+func hasOneHeading(cells []string) bool {
+	return countUnknownHeadings(cells) == len(cells)-1 && !slices.ContainsFunc(cells, privateHeading.MatchString)
 }
 
 // contentsOf returns what a row names, which is nothing if no cell is a key.

@@ -507,6 +507,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [`attach --undo` withdrew another machine's client](commands/x-undo-hides-other-machine.md)
 - [`attach --undo` left a tracker that had been given with `--tracker`](commands/x-undo-misses-given-tracker.md)
 - [A file of names that could not be read stopped the node](commands/x-unreadable-names.md)
+- [A second table in a list was read by the first one's headings](commands/x-second-table-loses-private-mark.md)
 - [A row without a key was taken for new headings](commands/x-row-taken-for-headings.md)
 - [A list's mark of a private torrent was lost to its form](commands/x-private-mark-lost-to-form.md)
 - [With a version 2 info hash in hex, `find --cursor` ended early and the page found nobody](commands/x-v2-cursor-ends-early.md)

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPrivateMarkIsNotLostToTheFormOfItsList`.
 
-**Left.** The headings of a second table with the same delimiter are reported as a bad row, as before, and its rows are read by the first table's headings.
+**Left.** The rows `-,Keys,no` and `,Keys,private` still begin a new table, so the rows after them are refused.
