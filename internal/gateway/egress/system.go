@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternway/lanternway/internal/gateway/door"
@@ -116,13 +117,23 @@ func (all links) areDSL(sessions string) bool {
 
 func (l link) isPPP() bool { return strings.HasPrefix(l.name, "ppp") }
 
+// isNamedBefore orders links by their names, with ppp2 before ppp10.
+func (l link) isNamedBefore(other link) bool {
+	unit, err := strconv.ParseUint(strings.TrimPrefix(l.name, "ppp"), 10, 32)
+	otherUnit, otherErr := strconv.ParseUint(strings.TrimPrefix(other.name, "ppp"), 10, 32)
+	if err != nil || otherErr != nil {
+		return l.name < other.name
+	}
+	return unit < otherUnit
+}
+
 // markCarried finds the PPP links that another link could be carrying. PPP is spoken on DSL and mobile lines, and
 // also by L2TP, SSTP and PPTP. gateways has the indexes of the links with a route by a gateway.
 func (all links) markCarried(gateways []int) {
 	for i, l := range all {
 		all[i].mayBeTunnel = l.isPPP() && slices.ContainsFunc(all, func(below link) bool {
 			if begins(below.name, lineNames) {
-				return below.running && (below.index < l.index || below.name < l.name) // A line may be redialled.
+				return below.running && (below.index < l.index || below.isNamedBefore(l)) // A line may be redialled.
 			}
 			return slices.Contains(gateways, below.index) && !all.isTunnel(below.name)
 		})

@@ -215,3 +215,14 @@ func TestAConfirmationInAPPPVPNOutlastsItsReconnectionsFromAPublicAddress(t *tes
 		m.expect(id, at("203.0.113.3"))
 	})
 }
+
+func TestPPPLinksAreOrderedByTheirNumbers(t *testing.T) {
+	dialled := links{{index: 2, name: "ppp2", running: true}, {index: 3, name: "ppp10", running: true}}
+	if dialled.markCarried(nil); dialled.isTunnel("ppp2") || !dialled.isTunnel("ppp10") {
+		t.Errorf("the links are %+v", dialled)
+	}
+	redialled := links{{index: 3, name: "ppp10", running: true}, {index: 4, name: "ppp2", running: true}}
+	if redialled.markCarried(nil); !redialled.isTunnel("ppp10") {
+		t.Errorf("after the line is dialled again, the links are %+v", redialled)
+	}
+}
