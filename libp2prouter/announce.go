@@ -34,7 +34,7 @@ func (r *Router) announce(ctx context.Context) {
 	}
 	for {
 		wait := renewPeriod
-		switch err := r.Bootstrap(ctx); {
+		switch err := r.provide(ctx, nil); {
 		case errors.Is(err, lanternway.ErrClosed):
 			return
 		case err != nil:

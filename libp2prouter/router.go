@@ -57,7 +57,13 @@ func (r *Router) Close() error {
 }
 
 // Bootstrap returns once the host can be found by its peer ID. The router sees to that without it too.
-func (r *Router) Bootstrap(ctx context.Context) error { return r.provide(ctx, nil) }
+// A host without addresses, which only dials or waits for its relay, has nothing to publish, so it returns at once.
+func (r *Router) Bootstrap(ctx context.Context) error {
+	if len(r.host.Addrs()) == 0 {
+		return nil
+	}
+	return r.provide(ctx, nil)
+}
 
 // Provide publishes for 24 hours that the host has some content, and returns once that can be found. Call it again
 // before then, as for any libp2p router. It does nothing unless announce is set.

@@ -109,6 +109,17 @@ func TestHostsConnectByPeerIDAndFollowANewAddress(t *testing.T) {
 	expect(t, err, routing.ErrNotFound)
 }
 
+func TestAHostThatListensNowhereBootstrapsAndDials(t *testing.T) {
+	nodes := testnet(t)
+	alice := join(t, nodes[0], anyPort)
+	check(t, alice.router.Bootstrap(t.Context()))
+	bob := member{Host: must(libp2p.New(libp2p.NoListenAddrs, libp2p.EnableRelay()))}
+	bob.router = must(libp2prouter.New(nodes[1], bob))
+	t.Cleanup(func() { check(t, errors.Join(bob.router.Close(), bob.Close())) })
+	check(t, bob.router.Bootstrap(t.Context()))
+	bob.ping(t, must(bob.router.FindPeer(t.Context(), alice.ID())))
+}
+
 func TestADozenAddressesFit(t *testing.T) {
 	var listen []string
 	for _, ip := range []string{"127.0.0.1", "127.0.0.2"} {
