@@ -356,6 +356,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 ## BitTorrent and IPFS programs
 
 - [Attaching a client that hangs ended in "context deadline exceeded"](leases/x-attach-hangs-without-a-cause.md)
+- [`Bootstrap` failed for a libp2p host without addresses](leases/x-bootstrap-without-addresses.md)
 - [A libp2p host was hidden or refused because of its own earlier runs](leases/x-host-behind-its-earlier-runs.md)
 - [Transmission sent only stops once one had been refused](leases/x-transmission-repeats-stops.md)
 - [Y4: a departed client's library stayed published while its node kept restarting](leases/y4-silence-began-anew.md)
@@ -436,6 +437,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A BitTorrent client in a container inherits the confirmation of another that had its IP](vpns-and-doors/x-inherited-confirmation.md)
 - [Kubo's records had the home's IPv6 address inside a VPN, and dead ones outside](vpns-and-doors/x-kubo-names-homes-ipv6.md)
 - [A PPP VPN over a PPP line publishes the home when it drops](vpns-and-doors/x-ppp-over-ppp.md)
+- [A VPN on `ppp10` passed for the line under `ppp2`](vpns-and-doors/x-ppp10-before-ppp2.md)
 - [A node that ran as a service took other programs' sockets for Kubo's](vpns-and-doors/x-service-takes-others-sockets.md)
 - [The first form of the three outcomes withdrew, refused or published in new ways](vpns-and-doors/x-three-outcomes-regressions.md)
 - [The upgrade withdraws records under `wg-quick`, and changes the status for an invalid name](vpns-and-doors/x-upgrade-changes-two-answers.md)
@@ -459,6 +461,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A private torrent from a bare magnet link was published again when it was resumed](vpns-and-doors/x-private-magnet-published-again.md)
 - [A reverse proxy's visitors had the API without the token](vpns-and-doors/x-proxy-visitor-names-localhost.md)
 - [The home address stayed published for a Kubo that had moved into a VPN](vpns-and-doors/x-refused-kubo-carried.md)
+- [A relay at the home's address is published inside a VPN](vpns-and-doors/x-relay-at-home.md)
 - [A queued lease could be published after its VPN had dropped](vpns-and-doors/x-retry-publishes-outside-vpn.md)
 - [A second upgrade forgot that Kubo was bound to a VPN](vpns-and-doors/x-second-upgrade-forgets-vpn.md)
 - [`status` printed a token that was given in the node's URL](vpns-and-doors/x-status-prints-token.md)

@@ -71,7 +71,7 @@ Everything was run on a build of 94e1e2f9. Veths stood in for tunnels and for PP
 - Leases from 664b5929 have no `Shows` either. The changelog advises a new round only for a Kubo that is already in a VPN, on a line with IPv6.
 - `endpoints` skips relay addresses, so a relay at the home's own address is not replaced in a VPN.
 - A libp2p host in the node's process has no source, so a lease that it took with another public address follows the node into a VPN.
-- `dropOneThatHasGone` says that it ends the oldest lease, but the newest now comes first.
+- `dropOneThatHasGone` says that it ends the oldest lease, but the newest now comes first. A later reading found no fault: `Table.On` sorts them, with the one heard from longest ago first.
 - `Bootstrap` now fails for a host that listens nowhere, or that is still waiting for its relay. The guide names only loopback.
 - Confirming one container's port after an upgrade deletes the earlier confirmation without a port, on which a namesake at that IP may depend.
 
