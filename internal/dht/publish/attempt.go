@@ -257,7 +257,11 @@ func (a *attempt) offer() {
 		}
 		kind := a.kind()
 		p.Finder.Endpoint.Admit(a.job, func() {
-			a.stop = p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered).stop
+			o := p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered)
+			a.stop = func() {
+				a.attacked = a.attacked || o.lookup.Attacked()
+				o.stop()
+			}
 		})
 	}
 	p.Mark([]record.Record{a.record}, func(err error) {
@@ -378,8 +382,9 @@ func (a *attempt) finish(outcome Outcome) {
 		return
 	}
 	p, e := a.p, a.entry
-	a.job.Over, a.earlier, outcome.Attacked = true, nil, a.attacked
+	a.job.Over, a.earlier = true, nil
 	a.stop()
+	outcome.Attacked = a.attacked
 	p.env.Stop(&a.wait)
 	p.env.Stop(&a.deadline)
 	made := outcome.Err == nil || errors.Is(outcome.Err, ErrFewHolders)

@@ -178,3 +178,14 @@ func TestACrowdDoesNotKeepAnOldOfferFromBeingRenewedAfterARestart(t *testing.T) 
 		}
 	}
 }
+
+func TestAPublishThatRunsOutOfTimeInACrowdTellsOfTheAttack(t *testing.T) {
+	s := newCrowdedScene(1, 600, rpctest.Silent)
+	var o Outcome
+	job := &rpc.Job{Purpose: wire.ForPublish, Waited: Deadline - time.Second}
+	s.Publish(job, offering(), func(outcome Outcome) { o = outcome })
+	s.Until(Deadline, func() bool { return job.Over })
+	if !errors.Is(o.Err, errSilence) || !o.Attacked {
+		t.Errorf("the error is %v, and attacked is %t", o.Err, o.Attacked)
+	}
+}
