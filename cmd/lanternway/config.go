@@ -29,11 +29,16 @@ func configure(flags *pflag.FlagSet) error {
 	if !named && !exists(path) {
 		return checkNotMisnamed(path)
 	}
+	given := map[string]bool{}
 	return files.ReadConfig(path, func(setting, value string) error {
 		flag := flags.Lookup(strings.ReplaceAll(setting, "_", "-"))
 		if flag == nil || flag.Name == "config" || flag.Name == "help" {
 			return hintedError{fmt.Errorf("there is no setting called %q", setting), `the settings are the flags in "lanternway node --help"`}
 		}
+		if _, isList := flag.Value.(pflag.SliceValue); given[setting] && !isList {
+			return fmt.Errorf("%s takes one value, and not a list of several", setting)
+		}
+		given[setting] = true
 		if flag.Changed {
 			return nil
 		}

@@ -58,6 +58,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [One start without the identity erased all pointers](publishing/x-new-identity-erases-pointers.md)
 - [A failed call for once lifted a backup's word on three holders' say](publishing/x-three-holders-lift-old-word.md)
 - [X: a publish took members with slow disks for gone](publishing/x-slow-disks-taken-for-gone.md)
+- [A publish that ran out of time in a crowd did not tell of the attack](publishing/x-timed-out-publish-hides-attack.md)
 - [S4: "saved" rested on liars alone](publishing/s4-saved-on-liars-alone.md)
 - [T1: a restored backup overwrote saved updates](publishing/t1-backup-undoes-updates.md)
 - [T2: an owner's number fell, and earlier readers could not find its record](publishing/t2-number-falls.md)
@@ -510,6 +511,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [`attach --undo` withdrew another machine's client](commands/x-undo-hides-other-machine.md)
 - [`attach --undo` left a tracker that had been given with `--tracker`](commands/x-undo-misses-given-tracker.md)
 - [A file of names that could not be read stopped the node](commands/x-unreadable-names.md)
+- [A list in the config file silently meant its last item](commands/x-list-for-one-value.md)
 - [A second table in a list was read by the first one's headings](commands/x-second-table-loses-private-mark.md)
 - [A row without a key was taken for new headings](commands/x-row-taken-for-headings.md)
 - [A list's mark of a private torrent was lost to its form](commands/x-private-mark-lost-to-form.md)

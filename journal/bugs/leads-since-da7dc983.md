@@ -13,7 +13,6 @@ These are suspicions that models which tested the system had no time to follow. 
 
 **Read from the code**
 
-- A list for a setting that takes one value, such as `listen`, silently means its last item.
 - An offer for once that has begun is dropped from the ledger by one start without `identity.toml`.
 
 **Tried, with nothing found**
