@@ -511,6 +511,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [`attach --undo` withdrew another machine's client](commands/x-undo-hides-other-machine.md)
 - [`attach --undo` left a tracker that had been given with `--tracker`](commands/x-undo-misses-given-tracker.md)
 - [A file of names that could not be read stopped the node](commands/x-unreadable-names.md)
+- [A light client that heard nobody was told to ask its node](commands/x-light-hint-names-a-node.md)
 - [A list in the config file silently meant its last item](commands/x-list-for-one-value.md)
 - [A second table in a list was read by the first one's headings](commands/x-second-table-loses-private-mark.md)
 - [A row without a key was taken for new headings](commands/x-row-taken-for-headings.md)

@@ -314,7 +314,6 @@ All are read from the code. refix-gateways/LEADS.md has seven more, untried.
 
 ## From the work on newcomers and the lab
 
-- The mutant `slow-is-dead` survives with seed 1 at f73379c6. Whether the node has gained a second defence, or the scenario is too mild, is not known.
 - `checked/late-peers-shown-offline` passed after its fix, and then showed 6 of 2,596 running owners as offline at f73379c6, all at newcomers.
 - A node whose only `--bootstrap` peer is a newcomer in doubt trusts it, announces itself, and so adds to that one's count.
 - A light client has no doubt at all if its link's count is under 16, or it has none.

@@ -73,7 +73,7 @@ var kinds = []struct {
 		"wait for more peers to join, or try again; unless told not to renew the record, the node keeps trying by itself"},
 	{lanternway.ErrTimedOut, http.StatusGatewayTimeout, "timed-out", "try again; a time-out does not mean that nothing is there"},
 	{lanternway.ErrNoPeers, http.StatusServiceUnavailable, "no-peers",
-		`check the node's bootstrap peers, and that UDP can leave this machine; "lanternway status" may know more`},
+		`check the link or the bootstrap peers, and that UDP can leave this machine; a node's status may say more`},
 	{lanternway.ErrFewHolders, http.StatusServiceUnavailable, "not-saved",
 		"wait for more peers to join; the node saves it by itself once there are enough, unless told not to renew it"},
 	{lanternway.ErrObstructed, http.StatusServiceUnavailable, "not-saved",
