@@ -37,6 +37,7 @@ func TestNoLeaks(t *testing.T) {
 		"Kubo in a VPN has a DNS name":    kuboAlone(swarm, tcp, announce, `["/dns4/home.example.org/tcp/443"]`),
 		"Kubo moves into a VPN":           kuboMovesIntoAVPN,
 		"Kubo first calls after the drop": kuboFirstCallsAfterTheDrop,
+		"Kubo has a relay at home":        kuboHasARelayAtHome,
 		"the VPN comes up under the node": vpnComesUp,
 		"--interface":                     nodeBoundToTheVPN,
 		"the node restarts outside":       nodeRestartsOutside,
@@ -272,6 +273,27 @@ func kuboFirstCallsAfterTheDrop(h *vpnHome) {
 	key := h.addToKubo()
 	h.own.expectFound(h.Node)
 	h.expectWithheld("bound", key)
+}
+
+// kuboHasARelayAtHome has the relay on a second machine, which is not in the VPN.
+func kuboHasARelayAtHome(h *vpnHome) {
+	const swarm, reachability = `["/ip4/0.0.0.0/tcp/4001"]`, "Internal.Libp2pForceReachability"
+	h.connect()
+	h.startNode()
+	h.own.Run("nft", `add rule inet filter prerouting iifname eth0 tcp dport 4001 dnat ip to 192.168.1.3
+		add rule inet filter forward ct status dnat accept`)
+	ipfs, at := tool(h.t, "ipfs"), "/ip4/"+h.own.ip+"/tcp/4001"
+	relay := &testbed.Node{Host: h.own.newHost(3), API: h.API}
+	prepareKubo(h.t, relay)
+	startKubo(h.t, relay, "Addresses.Swarm", swarm, "Addresses.Announce", `["`+at+`"]`, reachability, `"public"`)
+	relays := `["` + at + "/p2p/" + relay.Run(ipfs, "id", "--format=<id>") + `"]`
+	h.startKubo("Addresses.Swarm", swarm, "Swarm.RelayClient.StaticRelays", relays, reachability, `"private"`)
+	timed(h.t, "Kubo has a place at the relay", func() bool { return strings.Contains(h.Run(ipfs, "id"), "/p2p-circuit") })
+	key := h.addToKubo()
+	timed(h.t, "the file is found, and not at the home", func() bool {
+		found, _ := h.internet.Members[0].API.Find(h.t.Context(), key, api.Query{})
+		return len(found.Records) > 0 && !isAt(found, h.own)
+	})
 }
 
 // vpnComesUp has a node that still takes the home for its address when a program in the new VPN first calls.

@@ -71,6 +71,17 @@ func isBare(addresses []multiaddr.Multiaddr) bool {
 // spellsIP reports whether a has one of the names that Kubo makes of its public IP addresses.
 func spellsIP(a multiaddr.Multiaddr) bool { return strings.Contains(a.String(), ".libp2p.direct/") }
 
+// mayNameHome reports whether one of a program's addresses may have the home's IP where the node's cannot stand in.
+// Kubo takes its relays from its settings and its neighbours, so any may be at home. Those that the node has drawn
+// for it say nothing of where it is, since any member may get them.
+func (rt *Router) mayNameHome(id PeerID, a multiaddr.Multiaddr) bool {
+	if !slices.ContainsFunc(a, isRelay) {
+		return spellsIP(a)
+	}
+	k := rt.attached.get()
+	return k.ID != id.String() || spellsIP(a) || !k.wasGivenRelayAt(a[0])
+}
+
 // isForVPN returns a test of whether p's leases may be published in one, which asks the gate at most once.
 func (rt *Router) isForVPN(p provide) func() bool {
 	return sync.OnceValue(func() bool { return rt.gate.AwaitsVPN(p.id.String()) || rt.gate.IsInVPN() })
@@ -88,7 +99,7 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 		ours := slices.ContainsFunc(public, func(at netip.AddrPort) bool { return at.Addr() == ip }) ||
 			slices.Contains(p.replaced, ip)
 		switch allowed := rt.rules.Allows(netip.AddrPortFrom(ip, 1)); {
-		case spellsIP(a) && isInVPN():
+		case rt.mayNameHome(p.id, a) && isInVPN():
 			continue
 		case !ip.IsValid() || allowed && !ours:
 		case !allowed && (ip.IsLoopback() || ip.IsLinkLocalUnicast()):
@@ -128,7 +139,7 @@ func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 		seen = append(seen, at.Addr())
 	}
 	switch anyIP := netip.IPv4Unspecified(); {
-	case !slices.ContainsFunc(p.addresses, spellsIP):
+	case !slices.ContainsFunc(p.addresses, func(a multiaddr.Multiaddr) bool { return rt.mayNameHome(p.id, a) }):
 	case isInVPN():
 		replaced = append(replaced, anyIP)
 	default:
@@ -139,8 +150,8 @@ func (rt *Router) othersIn(p provide) (replaced, kept []netip.Addr) {
 }
 
 // areOutdated reports whether any of a lease's addresses would now be replaced.
-func (rt *Router) areOutdated(addresses []multiaddr.Multiaddr) bool {
-	replaced, _ := rt.othersIn(provide{addresses: addresses})
+func (rt *Router) areOutdated(id PeerID, addresses []multiaddr.Multiaddr) bool {
+	replaced, _ := rt.othersIn(provide{id: id, addresses: addresses})
 	return len(replaced) > 0
 }
 
@@ -169,7 +180,7 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 		return wasInVPN
 	}
 	isInVPN = rt.gate.IsInVPN()
-	if rt.areOutdated(rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) {
+	if rt.areOutdated(id, rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) {
 		if !k.isRunning(ctx) {
 			return wasInVPN
 		}

@@ -117,7 +117,9 @@ type awaitingGate struct{ shutGate }
 func (*awaitingGate) AwaitsVPN(peer string) bool { return peer == kubo }
 
 func TestARoundWhileTheVPNIsDownIsFitForItAndAnyOtherIsKnownNotToBe(t *testing.T) {
-	for _, named := range []string{`"/ip4/198.51.100.1/tcp/1"`, `"/dns4/198-51-100-1.k51.libp2p.direct/tcp/1/tls/ws"`} {
+	for _, named := range []string{
+		`"/ip4/198.51.100.1/tcp/1"`, `"/dns4/198-51-100-1.k51.libp2p.direct/tcp/1/tls/ws"`, circuitAt("198.51.100.1"),
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			plain, awaiting := &shutGate{}, &awaitingGate{}
 			for _, gate := range []Gate{plain, awaiting} {
@@ -132,6 +134,39 @@ func TestARoundWhileTheVPNIsDownIsFitForItAndAnyOtherIsKnownNotToBe(t *testing.T
 			if len(plain.shows) == 0 || len(awaiting.shows) > 0 {
 				t.Errorf("for %s the gates are told of %v and %v", named, plain.shows, awaiting.shows)
 			}
+		})
+	}
+}
+
+func circuitAt(host string) string { return `"` + relayAt(host) + `/p2p-circuit"` }
+
+func TestARelayAtTheHomesAddressIsNotPublishedInAVPN(t *testing.T) {
+	const home, drawn = "198.51.100.1", "198.51.100.2"
+	given := []string{relayAt(home), relayAt(drawn)}
+	for name, c := range map[string]struct {
+		attached Kubo
+		keeps    bool
+	}{
+		"not attached":        {},
+		"another is attached": {Kubo{ID: "another", Relays: given}, false},
+		"the user's own":      {Kubo{ID: kubo, Relays: given, OwnRelays: given[:1]}, true},
+		"Kubo's own choice":   {Kubo{ID: kubo, Relays: given[1:]}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				rt := newRouter(t, &fakeNode{})
+				rt.attached.kubo = c.attached
+				id, _ := parsePeerID(kubo)
+				round := provideBody(kubo, cids(1)[0], circuitAt(home)+","+circuitAt(drawn))
+				if ask(rt, "PUT", "providers/", "", round); len(rt.lastOf(id).Addresses) != 2 {
+					t.Errorf("outside a VPN the lease has %v", rt.lastOf(id).Addresses)
+				}
+				rt.gate = tunnelGate{}
+				ask(rt, "PUT", "providers/", "", round)
+				if has := fmt.Sprint(rt.lastOf(id).Addresses); strings.Contains(has, home) || strings.Contains(has, drawn) != c.keeps {
+					t.Errorf("in the VPN the lease has %s", has)
+				}
+			})
 		})
 	}
 }

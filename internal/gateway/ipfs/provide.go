@@ -88,7 +88,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 		p.replaced, call.Shows = rt.othersIn(p)
 		p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
 		if earlier := rt.earlierAddresses(p); earlier != nil {
-			_, call.Shows = rt.othersIn(provide{addresses: earlier})
+			_, call.Shows = rt.othersIn(provide{id: p.id, addresses: earlier})
 		}
 		p.source, p.withheld = rt.admit(r, call)
 		if p.withheld != nil && !errors.Is(p.withheld, egress.ErrWithheld) {
@@ -307,7 +307,7 @@ func (rt *Router) lastOf(id PeerID) lease.Held {
 // earlierAddresses returns those of a program's last call, if they are to stand in for the ones in p.
 func (rt *Router) earlierAddresses(p provide) []multiaddr.Multiaddr {
 	last := rt.lastOf(p.id).Addresses
-	if rt.isLinkless(p, rt.reachable(p), last) && !rt.areOutdated(last) {
+	if rt.isLinkless(p, rt.reachable(p), last) && !rt.areOutdated(p.id, last) {
 		return last
 	}
 	return nil

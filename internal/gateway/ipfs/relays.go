@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -37,6 +38,13 @@ var relayKey, _ = lanternway.KeyFromMultihash(RelayCID.Hash())
 func (k Kubo) usersAmong(relays []string) []string {
 	return slices.DeleteFunc(slices.Clone(relays), func(r string) bool {
 		return slices.Contains(k.Relays, r) && !slices.Contains(k.OwnRelays, r)
+	})
+}
+
+// wasGivenRelayAt reports whether the node has given k a relay whose address begins with host.
+func (k Kubo) wasGivenRelayAt(host multiaddr.Component) bool {
+	return slices.ContainsFunc(k.Relays, func(r string) bool {
+		return strings.HasPrefix(r, host.String()+"/") && !slices.Contains(k.OwnRelays, r)
 	})
 }
 
