@@ -388,3 +388,14 @@ func TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord(t *testing.T) {
 		t.Errorf("%d of 20 saved keys were found", found)
 	}
 }
+
+// The earlier members run and hold the record. The eighth of the new ones ends the founder's doubt all the same.
+func TestAFounderWithoutItsStoreDeniesNoSavedKeyAmongEightNewMembers(t *testing.T) {
+	t.Parallel()
+	w, _, newcomer := movedFounder(t, 12, true)
+	for range record.Quorum - 2 {
+		w.add().start()
+	}
+	w.run(2 * time.Minute)
+	knownbug.Shows(t, "eight-new-members", errors.Is(newcomer.find(content(0)).Err, ErrNotFound), "a saved key was not found")
+}

@@ -217,6 +217,20 @@ func TestOneHonestWitnessKeepsAReplayedHeartbeatFromCounting(t *testing.T) {
 	s.expect(t, Unknown)
 }
 
+func TestWitnessesWhoAllReplayDoNotKeepAnOwnerOnline(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now(), s.ips)
+	s.kill()
+	s.Advance(5 * time.Minute)
+	for _, liar := range s.members {
+		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
+	}
+	got := Unknown
+	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
+	s.Advance(Limit)
+	knownbug.Shows(t, "replayed-online", got == Online, "an owner that stopped 5 minutes ago was called online")
+}
+
 func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
 	for _, off := range []time.Duration{-5 * time.Minute, 5 * time.Minute} {
 		s := newScene(300, 0, false)

@@ -142,6 +142,10 @@ func TestIDsThatOutnumberTheHonestHoldersCannotHideAKeyByBluffing(t *testing.T) 
 // readPastReplayers has 16 honest holders give a first answer and then fall silent for a time, while 8 replay. It
 // returns how many owners came up to date, and how many old.
 func readPastReplayers(seed uint64, owners int, silence time.Duration) (fresh, old int) {
+	return readPast(8, seed, owners, silence)
+}
+
+func readPast(replayers int, seed uint64, owners int, silence time.Duration) (fresh, old int) {
 	net := rpctest.New(seed)
 	net.FullSignatures = true
 	s := sceneIn(net, 24)
@@ -149,7 +153,7 @@ func readPastReplayers(seed uint64, owners int, silence time.Duration) (fresh, o
 	s.hold(s.nodes, newer...)
 	back := s.Now().Add(silence)
 	tamper(s.nodes, func(get *wire.Get, _ *wire.Answer) bool { return get.Limit > 0 || !s.Now().Before(back) })
-	s.hold(s.nodes[:8], older...)
+	s.hold(s.nodes[:replayers], older...)
 	a, _ := s.read(Query{})
 	return among(a.Records, newer), among(a.Records, older)
 }
