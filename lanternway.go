@@ -32,7 +32,7 @@ var (
 	ErrNotSaved = dht.ErrNotSaved
 	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach,
 	// or so many are silent that those who signed may all be fakes.
-	// Lookups return the record all the same, and the node saves it once there are enough, unless it is for once only.
+	// Lookups return the record all the same, and the node saves it once there are enough, if it is still live.
 	ErrFewHolders = dht.ErrFewHolders
 	// ErrObstructed comes with both of those if fake peers crowd around the key and will not sign. The record is
 	// then in the key's other homes, where lookups find it.

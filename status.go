@@ -101,7 +101,7 @@ type Role string
 const (
 	Joining    Role = "joining"     // has yet to list the members around it
 	Client     Role = "client"      // publishes and looks up, but strangers cannot reach it
-	CatchingUp Role = "catching-up" // is listed, but does not yet speak for any key
+	CatchingUp Role = "catching-up" // is listed, but signs nothing and answers for no key by itself
 	Serving    Role = "serving"     // is listed, holds records and signs for them
 )
 

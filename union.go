@@ -13,7 +13,7 @@ import (
 
 // FindContent is [Node.Find] for content that may have several keys, as a hybrid torrent does. It returns the providers
 // under the first key and then those under the next, and may take as long as a Find for each. An owner who names the
-// same addresses under several comes once.
+// same addresses under several comes once, if it is among the first 512.
 //
 // It fails with [ErrNotFound] only if nobody provides any of the keys. If one lookup fails and another has found
 // records, it returns those, and a cursor that tries the first again.

@@ -76,7 +76,7 @@ type Role uint8
 const (
 	Joining    Role = iota // does not know its zone yet, or anyone in it
 	Client                 // publishes and looks up, but strangers cannot reach it
-	CatchingUp             // is listed, but does not yet speak for any key
+	CatchingUp             // is listed, but signs nothing and answers for no key by itself
 	Serving                // is listed, holds records and signs for them
 )
 

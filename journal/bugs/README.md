@@ -495,6 +495,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [G9: lists and folders did less or more than they said](commands/g9-lists-and-commands.md)
 - [N8: a release's bytes depended on the umask](commands/n8-umask.md)
 - [N9: the documents contradicted each other, and promised less than the brief](commands/n9-contradictions.md)
+- [The documents contradicted each other in 19 places](commands/x-nineteen-contradictions.md)
 - [The backup and the advice for a doubtful link did not fit the Debian service](commands/x-advice-misses-the-service.md)
 - [A withdrawal that met a busy node was never tried again](commands/x-busy-503-never-retried.md)
 - [A Go program that changed its working directory could publish nothing more](commands/x-chdir-loses-folder.md)
