@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -80,5 +81,22 @@ func TestALibrarysDisplacedVersionsAreKeptOnDiskUntilTheirOwnerHasTakenTheirWord
 		if p.Bytes() != size {
 			t.Errorf("%d bytes are counted for %d", p.Bytes(), size)
 		}
+	}
+}
+
+func TestARenewalWhileTheDiskIsAwayDropsNoDisplacedVersion(t *testing.T) {
+	p := library(100, 1)
+	forgotten, winner := p.holdWords(t, -1, 1, 10, record.User), p.holdWords(t, -1, 2, 10, record.Tracker)
+	place := wire.Place{Point: winner.Key().Point(p.env.Network, 0), Owner: winner.Version().Owner}
+	points := []keyspace.Point{place.Point}
+	p.cutPower()
+	p.away = errors.New("no such device")
+	p.withSpares(points, []wire.Store{{Record: winner}}, func(error) {})
+	p.settle()
+	p.away = nil
+	var shown record.Record
+	p.With(points, func(error) { shown = p.displacedAt(place) })
+	if p.settle(); shown != forgotten {
+		t.Error("the owner is no longer shown the word that it has forgotten")
 	}
 }

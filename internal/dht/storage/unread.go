@@ -37,9 +37,10 @@ func (s *Server) replaceUnread(r *read, reading disk.Reading) map[keyspace.Point
 }
 
 // spareFor returns a copy that a waiting request has brought, and that is as new as the one at a place.
+// There is none for a copy with displaced versions, since no request brings those.
 func (s *Server) spareFor(place wire.Place) (Copy, bool) {
 	st := s.vault.stubs.find(place)
-	if st == nil || s.journal.Err() != nil {
+	if st == nil || s.vault.stubs.party(st).displaced > 0 || s.journal.Err() != nil {
 		return Copy{}, false
 	}
 	for _, w := range s.vault.cache.keys[place.Point].waiting {
