@@ -22,10 +22,13 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 	path := filepath.Join(cfg.Dir, files.NetworkName)
 	network := cfg.Network
 	last, err := LoadNetwork(path)
-	switch {
+	switch unread := new(fs.PathError); {
+	case errors.As(err, &unread) && !errors.Is(err, fs.ErrNotExist):
+		// It may have a raise or a name that a given link lacks.
+		err = withFolderAdvice(err)
 	case network != nil:
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			cfg.Logger.Warn("the last network file cannot be read, so any raise that this link lacks is lost", "error", err)
+			cfg.Logger.Warn("the last network file is damaged, so any raise that this link lacks is lost", "error", err)
 		}
 		err = invalid(network.file().Check())
 	case errors.Is(err, fs.ErrNotExist):
