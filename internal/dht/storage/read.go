@@ -215,7 +215,7 @@ func (s *Server) takeValue(place wire.Place, value string) {
 	}
 	// Without its stub the fingerprints differ, so repair brings it back. Until then readers are told to look further.
 	s.dropStub(place)
-	s.declined.Put(place.Point, s.env.Now().UnixMilli())
+	s.noteDeclined(place.Point)
 	if s.env.Since(s.vault.reads.warned) >= lossGap {
 		s.vault.reads.warned = s.env.Now()
 		s.env.Warn("records that this node holds for others cannot be read, and will be fetched again; check the disk")
