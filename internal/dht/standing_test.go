@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // These tests are about what a restart may and may not change in how far a member has caught up.
@@ -241,4 +242,32 @@ func TestAFounderWhoseCommunityIsGoneIsSureOnceAllItsRecordsHaveExpired(t *testi
 	w.expectNoDenial([]*node{newcomer}, time.Minute)
 	w.run(2 * time.Hour)
 	newcomer.expect(content(1))
+}
+
+func TestANewcomersRecordDoesNotEndTheDoubtOfAFounderWhoseClockIsAhead(t *testing.T) {
+	t.Parallel()
+	w, founder, newcomer := movedFounder(t, 4, true)
+	newcomer.kill()
+	founder.offset = 5 * time.Minute
+	founder.restartOn(map[Entry]string{})
+	newcomer.start()
+	w.run(time.Minute)
+	// The founder gets the record by repair.
+	ends := w.now.Add(time.Hour)
+	d := record.Draft{Key: content(1), Owner: newcomer.contact.Key, Seq: record.SeqAt(w.now), Expires: ends, Keep: ends}
+	r, err := d.Sign(newcomer.env.Network, newcomer.env.Keys)
+	if err == nil {
+		_, err = newcomer.server.Hold(&wire.Store{Record: r}, d.Key.Point(newcomer.env.Network, 0), newcomer.contact)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 120 {
+		if w.run(5 * time.Second); !founder.Lost() {
+			t.Fatalf("it takes the newcomer for its community, and a lookup ends with %v", founder.find(content(0)).Err)
+		}
+	}
+	if len(w.holders(content(1))) != 2 {
+		t.Error("the founder has not got the record")
+	}
 }

@@ -81,14 +81,6 @@ func (r *Repairer) noteLost() {
 	}
 }
 
-// inherit takes a record that another holder has given us. One from before the peer lost its store shows that it has
-// found its community.
-func (r *Repairer) inherit(given record.Record) {
-	if given.Issued().Before(r.lostSince) {
-		r.setLost(time.Time{})
-	}
-}
-
 func (r *Repairer) setLost(since time.Time) {
 	r.lostSince = since
 	r.Save(timeEntry(lostKey, since))

@@ -187,7 +187,6 @@ func (r *Repairer) hold(c *wire.Store, from wire.Contact) (place wire.Place, new
 		r.heir.pulled(place.Point)
 	}
 	if news {
-		r.inherit(c.Record)
 		r.sources.gave(from, c.Record)
 	}
 	if news && update {
