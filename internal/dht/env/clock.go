@@ -67,6 +67,9 @@ func (e *Env) SetClockState(state ClockState) {
 // SetClockAhead takes the median offset of the polls.
 func (e *Env) SetClockAhead(ahead time.Duration) { e.agreement.ahead = ahead }
 
+// ClockAhead returns how far the clock is ahead of most others'.
+func (e *Env) ClockAhead() time.Duration { return e.agreement.ahead }
+
 // SetClockSpread takes the median distance of the polls' offsets from that.
 func (e *Env) SetClockSpread(spread time.Duration) { e.agreement.spread = min(spread, network.Skew) }
 

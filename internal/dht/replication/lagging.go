@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -59,9 +61,12 @@ func (r *Repairer) endIdleLag() {
 // cameBack reports whether the peer had a store when it fell behind.
 func (r *Repairer) cameBack() bool { return r.keptRecords() || r.catchUp.fell.After(r.catchUp.started) }
 
-// missed reports whether a version is from before the peer fell behind. In a busy network some later ones are always
-// on their way.
-func (r *Repairer) missed(signed time.Time) bool { return !signed.After(r.catchUp.fell) }
+// missed reports whether a version is from before the peer last came back, by its own clock or by most others'.
+// In a busy network some later ones are always on their way.
+func (r *Repairer) missed(signed time.Time) bool {
+	slow := min(max(-r.env.ClockAhead(), 0), network.Skew)
+	return !signed.After(cmp.Or(r.catchUp.returned, r.catchUp.fell).Add(slow))
+}
 
 // noteFillers marks the sources that a round has left with records which the peer has missed, and reports whether
 // there are any.
