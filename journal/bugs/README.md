@@ -8,6 +8,9 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Keeping records
 
+- [A restart made a full holder vouch for keys that it had declined](holders/x-restart-forgets-declined.md)
+- [A newcomer's record ended a founder's doubt about its lost store](holders/x-newcomers-record-ends-store-lost.md)
+- [A slow clock hid the edits that a member had missed](holders/x-slow-clock-hides-missed-edits.md)
 - [An update from a later backup ended the doubt about its key](holders/x-backups-of-two-ages.md)
 - [Liars who said "more" and sent nothing held up every join](holders/x-empty-replies-hold-up-joins.md)
 - [Members who needed many sources named the wrong three](holders/x-holder-lost-among-sources.md)
@@ -335,6 +338,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [U2: after a failed sync and a restart, a holder signed for records that were not on its disk](disks/u2-failed-sync-and-restart.md)
 - [U4: a reader that had lost `marks` hid a record's renewals for good](disks/u4-lost-marks-hide-renewals.md)
 - [U5: a stuck disk held up a shutdown, and things that the node can do without stopped a start](disks/u5-starts-and-stops.md)
+- [A renewal during a read error dropped displaced versions](disks/x-renewal-drops-displaced.md)
+- [An old link undid a raise in a `network.toml` that could not be read](disks/x-unread-network-file.md)
 - [U7: one bad sector in `held` blocked updates and copying, and stops the next start](disks/u7-bad-sector-in-held.md)
 - [Names that could not be read for a moment were trimmed away](disks/x-names-trimmed-after-read-error.md)
 - [A salvage that lost one floor gave up all of an owner's archived marks](disks/x-salvage-loses-floor.md)
