@@ -51,9 +51,11 @@ func TestAFullHolderStillSaysThatItLackedRoomAfterARestart(t *testing.T) {
 	if full.start(); !outgrown(0) {
 		t.Error("after a restart it vouches for that key")
 	}
-	w.run(70 * time.Minute)
-	full.kill()
-	if full.start(); outgrown(1) {
+	for range 4 {
+		w.run(20 * time.Minute)
+		full.restartOn(full.saved)
+	}
+	if outgrown(1) {
 		t.Error("it doubts all keys though it has declined nothing for over an hour")
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
@@ -8,33 +9,39 @@ import (
 	"github.com/lanternway/lanternway/internal/recent"
 )
 
-// The disk has only whether the peer has lately declined a record, since strangers choose how many it does.
+// The disk has only about when the peer last declined a record, since strangers choose how many it does.
 // After a restart that may have been under any key, until repair has had the time to bring them again.
 
-// DeclinedKey is on the shelf disk.Peers.
+// DeclinedKey is on the shelf disk.Peers. Its value is in Unix milliseconds.
 const DeclinedKey = "declined"
 
 // declines is what a peer has turned away for want of room.
 type declines struct {
 	// points has when that last was at each, in Unix milliseconds.
 	points recent.Map[keyspace.Point, int64]
-	// latest is zero once all are over. anywhere is when the peer started, if they were not over then.
-	latest, anywhere time.Time
+	// noted is as the disk has it. None was over a sweepPeriod later. It is zero once all are over.
+	noted time.Time
+	// anywhere is the latest that one of an earlier life can have been.
+	anywhere time.Time
 }
 
 // DeclinedEntry returns the entry under DeclinedKey.
 func (s *Server) DeclinedEntry() disk.Entry {
-	if s.declined.latest.IsZero() {
+	if s.declined.noted.IsZero() {
 		return disk.Entry{Shelf: disk.Peers, Key: DeclinedKey}
 	}
-	return disk.Entry{Shelf: disk.Peers, Key: DeclinedKey, Value: "1"}
+	return disk.Entry{Shelf: disk.Peers, Key: DeclinedKey, Value: strconv.FormatInt(s.declined.noted.UnixMilli(), 10)}
 }
 
 // RestoreDeclined takes the value that an earlier life has left under DeclinedKey.
 func (s *Server) RestoreDeclined(value string) {
-	if value != "" {
-		s.declined.latest, s.declined.anywhere = s.env.Now(), s.env.Now()
+	noted, err := strconv.ParseInt(value, 10, 64)
+	if err != nil {
+		return
 	}
+	now := s.env.Now().UnixMilli() // The clock may have been set back.
+	s.declined.noted = time.UnixMilli(min(noted, now))
+	s.declined.anywhere = time.UnixMilli(min(noted+sweepPeriod.Milliseconds(), now))
 }
 
 func (s *Server) noteDeclined(point keyspace.Point) {
@@ -42,16 +49,15 @@ func (s *Server) noteDeclined(point keyspace.Point) {
 	if s.journal.Err() != nil {
 		return // It catches up once the disk takes writes again.
 	}
-	isFirst := s.declined.latest.IsZero()
-	s.declined.latest = s.env.Now()
-	if isFirst {
+	if s.env.Since(s.declined.noted) >= sweepPeriod {
+		s.declined.noted = s.env.Now()
 		s.journal.Write(s.DeclinedEntry())
 	}
 }
 
 func (s *Server) forgetDeclined() {
-	if !s.declined.latest.IsZero() && s.env.Since(s.declined.latest) >= declinedFor {
-		s.declined.latest, s.declined.anywhere = time.Time{}, time.Time{}
+	if !s.declined.noted.IsZero() && s.env.Since(s.declined.noted) >= declinedFor+sweepPeriod {
+		s.declined.noted = time.Time{}
 		s.journal.Write(s.DeclinedEntry())
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The declined points were only in memory.
 
-**Fix.** The disk has whether any record was declined in the last hour. If so, the holder says for an hour after its start that it may have lacked room under any key.
+**Fix.** The disk has when a record was last declined, to within five minutes. After a start the holder says for the rest of that hour that it may have lacked room under any key.
 
 **Cost.** If most of a home say that, readers also ask its silent members through others.
 
