@@ -67,7 +67,8 @@ type Status struct {
 	Introduction Introduction
 	// Overload is what has kept the node from doing all that it is asked in the last few seconds, if anything.
 	Overload Overload
-	// StoreLost says that the node has begun without its store, and has yet to find a member who has its records.
+	// StoreLost says that the node has begun without its store, or elsewhere with one from when it was alone.
+	// It has yet to find a member who has its records.
 	StoreLost bool
 	// DiskErr is why the node takes no new records or cannot give some, if its disk is the reason.
 	DiskErr error

@@ -98,7 +98,10 @@ func countIDs(peers []*Peer, wanted func(*Peer) bool) int {
 // founderUnsure reports whether a founder or a bootstrap peer is unsure among so few members that they may be an
 // island of newcomers. Those would outvote it, though only it knows that there was a community before them.
 func (l *Lookup) founderUnsure() bool {
-	return l.Size() < record.Quorum && slices.ContainsFunc(l.members, func(p *Peer) bool {
+	if l.Size() >= record.Quorum {
+		return false
+	}
+	return (l.AwaitsCommunity != nil && l.AwaitsCommunity()) || slices.ContainsFunc(l.members, func(p *Peer) bool {
 		return p.Unsure && (slices.Contains(l.Founders, p.Contact.Key) || slices.Contains(l.Bootstrap, p.Contact.Key))
 	})
 }

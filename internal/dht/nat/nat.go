@@ -228,6 +228,9 @@ func (m *Monitor) Learning() bool {
 	return m.drawn < rpc.Samples && m.members.Knows(m.env.Self.Position)
 }
 
+// Machine returns the machine's own addresses. The caller must not change the slice.
+func (m *Monitor) Machine() []netip.AddrPort { return m.local.all }
+
 // SetLocal takes the machine's new addresses, or a port that a router has agreed to forward.
 func (m *Monitor) SetLocal(local []netip.AddrPort) {
 	m.setLocal(local)

@@ -22,7 +22,7 @@ const movingTime = 90 * time.Second
 func (r *Repairer) unsure(point keyspace.Point) bool {
 	c := &r.catchUp
 	switch {
-	case r.Lost(), r.quorumUnheard(keyspace.Ball{Centre: point, Radius: r.members.Radius(heldSize)}):
+	case r.AwaitsCommunity(), r.quorumUnheard(keyspace.Ball{Centre: point, Radius: r.members.Radius(heldSize)}):
 		return true
 	case c.alone && r.members.Zone.Len() <= 1 && (r.env.Since(c.started) < foundingTime || r.Bare && r.env.Since(c.started) < movingTime):
 		return true
@@ -30,6 +30,11 @@ func (r *Repairer) unsure(point keyspace.Point) bool {
 		return false
 	}
 	return r.orphaned(point)
+}
+
+// AwaitsCommunity reports whether the peer may have one that has yet to find it. A newcomer that is quicker shows nothing.
+func (r *Repairer) AwaitsCommunity() bool {
+	return r.Lost() || r.Secluded && r.env.Since(r.catchUp.started) < foundingTime
 }
 
 // merging reports whether the network has doubled since the last round. It may be two that have merged, and then most neighbours have news.

@@ -241,7 +241,8 @@ func storeLost(p patient) *Finding {
 	}
 	return &Finding{
 		"store-lost", levelWarning, "This node may lack its community's records",
-		"It has started with an identity from before and no store, and has found no member who has its records. " +
+		"It has started with an identity from before and no store, or elsewhere with one from when it was alone, " +
+			"and has found no member who has its records. " +
 			"So lookups of keys that it has nothing for time out.",
 		"Restore its whole data folder, or bring back a member that others can reach. This also ends once there are 8 members. " +
 			"If no other node ever held records, move identity.toml out of the data folder, start again, and hand out a new link.",
