@@ -26,7 +26,7 @@ def main(net, control):
         founder.wipe()
     if option("moved", 1):
         founder.ip = ip(90)
-    switch_on([founder])
+    founder.start("--network", net.file).ready()
     code, out, _ = founder.command("invite", "--host", founder.ip)
     newcomer, seen, end = join(net, out.strip() if option("moved", 1) else link), [], time.time() + 20
     while time.time() < end:
