@@ -9,6 +9,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 ## Keeping records
 
 - [A founder that was restored from its first day's backup said "not found"](holders/x-first-day-backup.md)
+- [A sole holder's records are denied just after it returns (open)](holders/x-lapsed-holder-returns.md)
 - [A restart made a full holder vouch for keys that it had declined](holders/x-restart-forgets-declined.md)
 - [A newcomer's record ended a founder's doubt about its lost store](holders/x-newcomers-record-ends-store-lost.md)
 - [A slow clock hid the edits that a member had missed](holders/x-slow-clock-hides-missed-edits.md)
