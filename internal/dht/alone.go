@@ -8,7 +8,7 @@ import (
 )
 
 // A store that remembers no other member may be a backup from before they came. They find its peer again only where
-// it was. So a peer that is alone keeps its machine's addresses, and anywhere else its store is worth no more than none.
+// it was. So a peer that is alone keeps its machine's addresses, and elsewhere counts as having no store.
 
 // aloneAtKey is where those are, on the shelf disk.Peers.
 const aloneAtKey = "alone-at"

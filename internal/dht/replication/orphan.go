@@ -32,9 +32,9 @@ func (r *Repairer) unsure(point keyspace.Point) bool {
 	return r.orphaned(point)
 }
 
-// AwaitsCommunity reports whether the peer may have one that has yet to find it. A newcomer that is quicker shows nothing.
+// AwaitsCommunity reports whether the peer may have one that has yet to find it. A quicker newcomer shows nothing.
 func (r *Repairer) AwaitsCommunity() bool {
-	return r.Lost() || r.Secluded && r.env.Since(r.catchUp.started) < foundingTime
+	return r.Lost() || (r.Secluded && r.env.Since(r.catchUp.started) < foundingTime)
 }
 
 // merging reports whether the network has doubled since the last round. It may be two that have merged, and then most neighbours have news.
