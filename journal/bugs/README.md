@@ -304,6 +304,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Three more steps of the clock ended leases](clocks/x-steps-of-the-clock-end-leases.md)
 - [Two fast clocks confirmed each other, and erased copies and marks](clocks/x-two-fast-clocks.md)
 - [Four visitors could stop a sole founder's publishing](clocks/x-visitors-refuse-the-clock.md)
+- [A later page omitted a record under a fast clock](clocks/x-later-page-omits-record.md)
 
 ## Overload and floods
 

@@ -48,12 +48,12 @@ func (g *Reading) unsure(versions []record.Record) bool {
 func (g *Reading) mayStillBeLive(r record.Record) bool {
 	t, slack := g.tally, time.Duration(0)
 	if t.page.After > 0 {
-		// Some owner of a large key is always about to end, and that must not spoil every walk.
+		// Some owner of a large key is always about to end, and the mere spread of clocks must not spoil every walk.
 		slack = r.Expires().Sub(r.Issued()) / lastShare
 	}
 	// A holder's page has only what is live, whereas a cache's is from a while ago.
 	listed := !t.cached && 2*len(t.owner(r.Version().Owner).places) > t.voters()
-	justOver := r.Live(g.asked.Add(-network.Skew)) && !r.Live(g.asked.Add(-slack))
+	justOver := r.Live(g.asked.Add(-network.Skew)) && !r.Live(g.asked)
 	return r.Live(g.env.EarliestNow().Add(slack)) || (listed && justOver)
 }
 

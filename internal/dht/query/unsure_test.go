@@ -92,3 +92,16 @@ func TestAFirstPageInAnOldCrowdIsWholeOnlyIfItsSaltedHomesAreSure(t *testing.T) 
 		}
 	}
 }
+
+func TestAWalkDoesNotEndWithoutARecordThatMostHoldersListAsLive(t *testing.T) {
+	for listing, want := range map[int]error{24: ErrUnsure, 12: ErrNotFound} {
+		s := newScene(24)
+		owner := s.Add(2)
+		r := owner.Sign(key, owner.Sign(key, 0).Expires().Sub(s.Now())+time.Minute)
+		answer := wire.Answer{Replica: true, Whole: true, Page: []record.Version{r.Version()}, Records: []record.Record{r}}
+		serve(s.nodes[:listing], rpctest.Always(&answer))
+		if a, _ := s.read(Query{From: Cursor{Salt: 1, After: 1}}); !errors.Is(a.Err, want) {
+			t.Errorf("where %d holders list it, the error is %v", listing, a.Err)
+		}
+	}
+}

@@ -12,7 +12,7 @@
 | Ten liars denied a key whose honest holders were silent | Two fifths of the seats were enough | At most 13 seats may be open | `TestTenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent` |
 
 For the clocks, the agreed time alone left 5 denials, since it is a median of a few replies. Adding the pages of two fifths of the holders left 1. So the agreed time now has a margin, which is twice the median deviation of the polled clocks. That is nothing where clocks are set automatically, and a minority cannot stretch it.
-A later page disregards a version in the last tenth of its lifetime, or most walks of a large key would end in an error under a clock that is seconds fast.
+A later page disregards a version in the last tenth of its lifetime, or most walks of a large key would end in an error under a clock that is seconds fast. It [no longer does](../clocks/x-later-page-omits-record.md) where most holders list that version.
 
 ## The last row only moves a line
 
