@@ -306,31 +306,35 @@ func TestHalfOfANetworkThatStopsIsOffline(t *testing.T) {
 // history forbids "offline". So an owner is unknown while most of its witnesses are silent, and offline once they lapse.
 func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 30)
-	w.run(5 * time.Minute)
-	stopped := w.nodes[6:]
-	kill(stopped)
-	w.run(65 * time.Second)
-	states := map[presence.State]int{}
-	for _, n := range stopped {
-		states[w.nodes[0].check(n)]++
-	}
-	if states[presence.Online] > 0 || states[presence.Unknown] == 0 {
-		t.Errorf("the states are %v", states)
-	}
-	w.run(membership.Lifetime)
-	// Some announcements outlast that.
-	listed := func(n *node) bool {
-		_, listed := w.nodes[0].roll.Get(n.contact.Position)
-		return listed
-	}
-	for end := w.now.Add(2 * time.Minute); w.now.Before(end) && slices.ContainsFunc(stopped, listed); {
-		w.run(time.Second)
-	}
-	for _, n := range stopped {
-		if got := w.nodes[0].check(n); got != presence.Gone {
-			t.Errorf("once its witnesses have lapsed the state is %d", got)
-		}
+	// A member's first announcement is dated when its next epoch begins, which is at most this long after it has joined.
+	const epoch = membership.RenewalPeriod / 2
+	for _, age := range []time.Duration{5 * time.Minute, epoch, membership.RenewalPeriod + epoch} {
+		t.Run(age.String(), func(t *testing.T) {
+			w := newWorld(t, 30)
+			w.run(age)
+			stopped := w.nodes[6:]
+			lapsed := w.now.Add(membership.Lifetime + max(epoch-age-time.Minute, 0)) // The world was a minute old.
+			kill(stopped)
+			w.run(65 * time.Second)
+			states := map[presence.State]int{}
+			for _, n := range stopped {
+				states[w.nodes[0].check(n)]++
+			}
+			if states[presence.Online] > 0 || states[presence.Unknown] == 0 {
+				t.Errorf("the states are %v", states)
+			}
+			w.run(lapsed.Sub(w.now))
+			for _, n := range stopped {
+				if _, listed := w.nodes[0].listed(n); listed {
+					t.Error("a member is listed beyond the lifetime of its announcement")
+				}
+			}
+			for _, n := range stopped {
+				if got := w.nodes[0].check(n); got != presence.Gone {
+					t.Errorf("once its witnesses have lapsed the state is %d", got)
+				}
+			}
+		})
 	}
 }
 

@@ -185,6 +185,18 @@ These were read and not run.
 
 The new `TestAStopOfATorrentThatTheClientServesEndsNothing` checks the lease and not the reply, so it misses resumed-transmission-only-sends-stops.
 
+## The bound on lapsing witnesses
+
+`TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse` has a fixed time again, and no loop that waits. It also checks that none of the stopped is listed then.
+Announcements had outlasted `Lifetime` because a member dates its first one at the start of its next epoch, up to 10 minutes after it has joined. The test's members stopped after 6.
+
+| Members stop after | All must have lapsed by | At da6697dd | Time to spare |
+|---|---|---|---|
+| 6 minutes, as before | `Lifetime` and 4 minutes, the end of that epoch | `Lifetime` and 137 s, when some were still listed | 44 s |
+| 11 or 31 minutes, which are new | `Lifetime` | | 104 s |
+
+Only its author has read this change.
+
 ## What is left unchecked
 
 Seed 74 lost its mark as an expected failure when it passed, and has it again, since it denies a record on other dice. The weaker tests that the verdicts above name have not all been restored. Nobody else has read 749149e8.
