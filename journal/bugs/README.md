@@ -179,6 +179,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [The records of a last signer that had become a client were never found](lookups/x-signer-becomes-client.md)
 - [A slow survivor that had missed one request was not waited for](lookups/x-slow-holder-missed-once.md)
 - [What only a slow member held was never found](lookups/x-slow-holder-never-heard.md)
+- [Five soak seeds denied saved records](lookups/x-five-seeds-deny.md)
 
 ## Pages, crowds and caches
 
@@ -305,6 +306,9 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Two fast clocks confirmed each other, and erased copies and marks](clocks/x-two-fast-clocks.md)
 - [Four visitors could stop a sole founder's publishing](clocks/x-visitors-refuse-the-clock.md)
 - [A later page omitted a record under a fast clock](clocks/x-later-page-omits-record.md)
+- [A reader whose clock was refused said "not found"](clocks/x-refused-clock-denies.md)
+- [A record that ran out during a lookup was not found](clocks/x-runs-out-during-lookup.md)
+- [A reader that stood still during a lookup said "not found"](clocks/x-paused-reader-denies.md)
 
 ## Overload and floods
 

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -41,6 +42,12 @@ func TestSybilsWhoPoseAsAnotherIPVersionDoNotMakeLookupsFail(t *testing.T) {
 	if r := lookThroughBusyBridge(1.0/3, time.Hour); !r.settled || !r.Whole() || r.took > patience {
 		t.Error("the lookup does not go by the honest home")
 	}
+}
+
+// This is the second of those histories. A cure must tell it from the first, as by whether the other side has ever been reached.
+func TestWhatIsSavedInTheLesserIPVersionIsNotDeniedWhileItsBridgeStaysBusy(t *testing.T) {
+	r := lookThroughBusyBridge(1.0/3, time.Hour)
+	knownbug.Shows(t, "lesser-ip-version", r.settled && r.Whole() && r.fetched == 0, "the answer was whole without a word from the other side")
 }
 
 // Half of the members are more than Sybils can be.

@@ -46,14 +46,8 @@ func (g *Reading) draft() draft {
 func (g *Reading) conclude(d draft) {
 	g.following.Close()
 	g.env.Stop(&g.pause)
-	partial := g.query.From.Gaps || g.unsure(d.versions)
-	unsure := d.next == 0 && (d.unchecked || partial)
-	if unsure && g.tally.fill && len(d.versions) == 0 {
-		g.finish(Answer{Err: ErrUnsure})
-		return
-	}
 	if g.tally.fill {
-		g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}, Unsure: unsure || partial})
+		g.concludeFill(d)
 		return
 	}
 	if g.tally.cached && slices.ContainsFunc(d.versions, g.Marks.Hides) {
@@ -64,6 +58,7 @@ func (g *Reading) conclude(d draft) {
 	settled := g.env.Now()
 	dead := func(r record.Record) bool { return !r.Live(settled) }
 	g.mark(d.versions, func(err error) {
+		partial, unsure := g.doubts(d) // A version may have run out while the disk was at work.
 		hidden := slices.IndexFunc(d.versions, func(r record.Record) bool { return r.Live(g.env.Now()) && g.Marks.Hides(r) })
 		// Those whom we did not hear may have the version that we have seen, so its owner is not settled. If a quorum
 		// lacks it, the owner has shown it to us and not to them, and must not be able to stop the cursor by that.
@@ -108,6 +103,21 @@ func (g *Reading) conclude(d draft) {
 		}
 		g.finish(a)
 	})
+}
+
+func (g *Reading) concludeFill(d draft) {
+	partial, unsure := g.doubts(d)
+	if unsure && len(d.versions) == 0 {
+		g.finish(Answer{Err: ErrUnsure})
+		return
+	}
+	g.finish(Answer{Records: d.versions, Next: Cursor{After: d.next}, Unsure: unsure || partial})
+}
+
+// doubts reports whether the walk may have passed over owners, and whether it seems to end here and may not.
+func (g *Reading) doubts(d draft) (partial, unsure bool) {
+	partial = g.query.From.Gaps || g.unsure(d.versions)
+	return partial, d.next == 0 && (d.unchecked || partial)
 }
 
 // timeOut ends a reading that could not settle. What it has verified has been seen all the same.

@@ -33,6 +33,10 @@ func (g *Reading) unsure(versions []record.Record) bool {
 		return false
 	}
 	switch {
+	case g.env.Since(g.began) > Deadline:
+		return true // The peer has stood still, and what it had heard may have run out and been renewed since.
+	case g.env.ClockIsOff():
+		return true // Those with the right time may all have lapsed by it, so that the rest pass for the whole network.
 	case g.renewalMayBeLate() || slices.ContainsFunc(g.tally.dead(g.env.Now()), g.mayStillBeLive):
 		return true
 	case g.tally.cached:
@@ -53,7 +57,7 @@ func (g *Reading) mayStillBeLive(r record.Record) bool {
 	}
 	// A holder's page has only what is live, whereas a cache's is from a while ago.
 	listed := !t.cached && 2*len(t.owner(r.Version().Owner).places) > t.voters()
-	justOver := r.Live(g.asked.Add(-network.Skew)) && !r.Live(g.asked)
+	justOver := r.Live(g.began.Add(-network.Skew)) && (t.page.After == 0 || !r.Live(g.asked))
 	return r.Live(g.env.EarliestNow().Add(slack)) || (listed && justOver)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -104,4 +105,37 @@ func TestAWalkDoesNotEndWithoutARecordThatMostHoldersListAsLive(t *testing.T) {
 			t.Errorf("where %d holders list it, the error is %v", listing, a.Err)
 		}
 	}
+}
+
+// By the holders' clocks it may have minutes left, and its owner may be about to renew it.
+func TestARecordThatRunsOutDuringALookupIsNotDenied(t *testing.T) {
+	for name, delay := range map[string]func(*scene){
+		"while a holder is waited for": func(s *scene) { serve(s.nodes[:1], rpctest.Silent) },
+		"while its mark is written": func(s *scene) {
+			s.stalled = true
+			s.After(time.Second, func() { s.stalled = false })
+		},
+	} {
+		s := newScene(24)
+		owner := s.Add(2)
+		r := owner.Sign(key, owner.Sign(key, 0).Expires().Sub(s.Now())-patience*2/3)
+		answer := wire.Answer{Replica: true, Whole: true, Page: []record.Version{r.Version()}, Records: []record.Record{r}}
+		serve(s.nodes, rpctest.Always(&answer))
+		delay(s)
+		if a, _ := s.read(Query{}); !errors.Is(a.Err, ErrUnsure) {
+			t.Errorf("%s, %d records came, and the error is %v", name, len(a.Records), a.Err)
+		}
+	}
+}
+
+func TestALaterPageOmitsNoRecordThatIsLiveByTheAgreedTime(t *testing.T) {
+	s := newScene(24)
+	owner := s.Add(2)
+	r := owner.Sign(key, owner.Sign(key, 0).Expires().Sub(s.Now())+time.Second)
+	answer := wire.Answer{Replica: true, Whole: true, Page: []record.Version{r.Version()}, Records: []record.Record{r}}
+	serve(s.nodes[:12], rpctest.Always(&answer))
+	s.Finder.Env.SetClockState(env.ClockAgreed)
+	s.Finder.Env.SetClockAhead(time.Minute)
+	a, _ := s.read(Query{From: Cursor{Salt: 1, After: 1}})
+	knownbug.Shows(t, "last-tenth", errors.Is(a.Err, ErrNotFound), "the walk ended without the record")
 }

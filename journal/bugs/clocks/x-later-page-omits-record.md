@@ -12,4 +12,4 @@
 
 **Cost.** Under a clock that is seconds fast, more walks of a large key end in an error. How many was not measured.
 
-**Still open.** The tenth is still disregarded on a page from caches, or where at most half of the holders list the version. That has no test.
+**Still open.** The tenth is still disregarded on a page from caches, where at most half of the holders list the version, or if it runs out during the lookup. `TestALaterPageOmitsNoRecordThatIsLiveByTheAgreedTime` shows the second.
