@@ -17,7 +17,7 @@ import (
 // MaxWatches is how many keys a node can watch at a time. Any further watch fails with [ErrBusy].
 const MaxWatches = watching.MaxWatches
 
-// busyRetry is the longest that a watch waits after the node has refused its lookup.
+// busyRetry is the longest that a watch waits after the node has refused its lookup, or its disk has failed it.
 const busyRetry = 30 * time.Second
 
 // Watch yields the first page of key's providers, and then again whenever a record on it is added, changed or ended.
@@ -92,8 +92,8 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 		reblocked := w.reblocked.next()
 		page, err := w.look(ctx, hints)
 		retry = watching.Retry(retry)
-		if errors.Is(err, ErrBusy) && retry > busyRetry {
-			retry, err = busyRetry, fmt.Errorf("%w: %w", ErrTimedOut, err)
+		if errors.Is(err, ErrDisk) || (errors.Is(err, ErrBusy) && retry > busyRetry) {
+			retry, err = min(retry, busyRetry), fmt.Errorf("%w: %w", ErrTimedOut, err)
 		}
 		var refused refusedWatch
 		switch {

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/record"
 )
 
 // pull returns a function that waits for the next page of a watch.
@@ -115,5 +117,27 @@ func TestAWatchWithALimitShowsAnOwnerWhoIsOnline(t *testing.T) {
 	})
 	if records, err := next(); len(records) != 1 || records[0].Owner != nodes[9].Key() {
 		t.Errorf("it shows %v (%v)", records, err)
+	}
+}
+
+func TestAWatchOutlastsADiskThatFailsForAWhile(t *testing.T) {
+	t.Parallel()
+	n, key := testnet(t, 8).Nodes[1], keyNamed("awaited")
+	under, err := key.providers()
+	check(t, err)
+	failures := 2
+	w := watch{Node: n, keys: []record.Key{under}, find: func(Query) (Answer, error) {
+		if failures--; failures >= 0 {
+			return Answer{}, ErrDisk
+		}
+		return Answer{}, ErrNotFound
+	}}
+	next, stop := iter.Pull2(w.pages(t.Context()))
+	defer stop()
+	_, err, _ = next()
+	expect(t, err, ErrTimedOut)
+	expect(t, err, ErrDisk)
+	if _, err, goesOn := next(); err != nil || !goesOn {
+		t.Errorf("no page follows once the disk is back: %v", err)
 	}
 }

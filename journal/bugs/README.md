@@ -345,6 +345,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [U2: after a failed sync and a restart, a holder signed for records that were not on its disk](disks/u2-failed-sync-and-restart.md)
 - [U4: a reader that had lost `marks` hid a record's renewals for good](disks/u4-lost-marks-hide-renewals.md)
 - [U5: a stuck disk held up a shutdown, and things that the node can do without stopped a start](disks/u5-starts-and-stops.md)
+- [A disk that stalled for 15 s ended watches for good](disks/x-stalled-disk-ends-watch.md)
 - [A renewal during a read error dropped displaced versions](disks/x-renewal-drops-displaced.md)
 - [An old link undid a raise in a `network.toml` that could not be read](disks/x-unread-network-file.md)
 - [U7: one bad sector in `held` blocked updates and copying, and stops the next start](disks/u7-bad-sector-in-held.md)
