@@ -4,6 +4,7 @@ package dht
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -149,6 +150,30 @@ func TestPointersOutlastAStartUnderAnotherIdentity(t *testing.T) {
 			t.Fatalf("readers get %v", got)
 		}
 	}
+}
+
+func TestAnOfferForOnceOutlastsAStartUnderAnotherIdentity(t *testing.T) {
+	s := newStage(t)
+	offer, stranger := forOnce(offerAt(0, netip.IPv4Unspecified(), 1)), s.add()
+	offer.Lifetime = 10 * time.Minute
+	ends := s.owner.save(offer).Expires()
+	s.owner.kill()
+	stranger.restartOn(maps.Clone(s.owner.saved))
+	s.run(time.Minute)
+	stranger.stop()
+	s.owner.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	s.owner.restartOn(stranger.saved)
+	s.run(2 * time.Minute)
+	if !s.owner.hasSaved(offer.Key) {
+		t.Error("its owner does not list it as saved")
+	}
+	follows := func(r record.Record) bool {
+		return r.Owner() == s.owner.contact.Key && r.IsAt(record.IPs{s.owner.contact.Addr}) && r.Expires().Equal(ends)
+	}
+	if !slices.ContainsFunc(s.reader.find(offer.Key).Records, follows) {
+		t.Error("it has not followed its owner to a new address")
+	}
+	s.settles(8 * time.Minute)
 }
 
 func TestAFailedCallForOnceAmongThreeWhoMissedAnUpdateLeavesThat(t *testing.T) {

@@ -104,14 +104,19 @@ func decodeJSON(text string) (r Row, attacked bool, err error) {
 	return r, s.Attacked, err
 }
 
-// Inherit returns what another identity can take over of r: the user's offer, if that is still to be made or renewed,
-// or else the user's withdrawal, which the first identity may have yet to send if it comes back.
+// Inherit returns what another identity can take over of r: the user's offer, and the user's withdrawal, which the
+// first identity may have yet to send if it comes back. An offer for once keeps its end. That of a Mixed row is left
+// out once it has begun, since it may be a program's.
 func (r *Row) Inherit() Row {
 	heir := Row{Label: r.Label}
-	if _, renewed := r.renewedOffer(); renewed || r.unbegun() {
-		heir.Words, heir.Owed = []Word{r.Word(record.User)}, true
-	} else if w := r.Word(record.Everyone); w.Edit > 0 {
-		heir.Words, heir.Owed = []Word{w}, true
+	if w := r.Word(record.Everyone); w.Edit > 0 {
+		heir.Words = append(heir.Words, w)
 	}
+	_, renewed := r.renewedOffer()
+	isUsers := !r.Mixed || renewed || r.unbegun()
+	if w := r.Word(record.User); len(w.Offers) > 0 && isUsers {
+		heir.Words = append(heir.Words, w)
+	}
+	heir.Owed = len(heir.Words) > 0
 	return heir
 }
