@@ -102,7 +102,7 @@ func TestClocksMinutesApartWorkTogether(t *testing.T) {
 		}
 	}
 	// To the clock that is ahead, this one is over before it begins.
-	short := w.nodes[0].save(Intent{Key: content(0), Lifetime: 5 * time.Minute})
+	short := w.nodes[0].save(Intent{Key: content(0), Lifetime: time.Minute})
 	w.nodes[3].expect(content(0), short)
 	if a := w.nodes[2].find(content(0)); len(a.Records) > 0 || !errors.Is(a.Err, ErrUnsure) {
 		t.Errorf("the fast clock gives %d records (%v)", len(a.Records), a.Err)

@@ -9,11 +9,6 @@ These are suspicions that models which tested the system had no time to follow. 
 - With 8 members that have only IPv4, 3 with only IPv6 and one with both, a reader with only IPv6 timed out on withdrawn and absent keys, 60 and 120 s after the last change. The member with both was up (`ipv6.py --both=2 --four=8 --six=2`, one run).
 - `provide` with 120 keys at `/ip4/0.0.0.0` on a node with only IPv6 had not ended after 30 s, while three keys fail at once (`blank.py`, one run).
 - A light client whose clock is refused advises `--clock-offset`. It does not use `clock_offset` from the config file (`settings.py`).
-- A list for once of 400 s, given while the clock was 8 minutes slow, was not found after the clock was put right (`clocks.py`, one run).
-
-**Read from the code**
-
-- An offer for once that has begun is dropped from the ledger by one start without `identity.toml`.
 
 **Tried, with nothing found**
 

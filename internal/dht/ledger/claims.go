@@ -39,6 +39,12 @@ type Setting struct {
 	Permit func(source string) Permit
 }
 
+// Behind returns how slow the owner's clock is by its peers' time, or 0 if it is not.
+func (s Setting) Behind() time.Duration { return max(-s.Ahead, 0) }
+
+// EndOf returns when a lifetime that begins now is over, both for the owner and for its readers.
+func (s Setting) EndOf(lifetime time.Duration) time.Time { return s.Now.Add(s.Behind() + lifetime) }
+
 // PermitOf returns whether the leases of any source may be published.
 func (s Setting) PermitOf(source string) Permit {
 	switch {
@@ -116,7 +122,7 @@ func (r *Row) Claims(s Setting) []record.Claim {
 				continue
 			}
 			before := claims[i]
-			claims[i] = extended(claims[i], o, s.Now)
+			claims[i] = extended(claims[i], o, s)
 			if w.Writer == record.User {
 				claims[i].Addresses = o.Addresses
 			} else if addWhatFits(claims, i, o.Addresses) == 0 {
@@ -131,10 +137,10 @@ func (r *Row) Claims(s Setting) []record.Claim {
 }
 
 // extended returns c as lasting as long as o does.
-func extended(c record.Claim, o Offer, now time.Time) record.Claim {
+func extended(c record.Claim, o Offer, s Setting) record.Claim {
 	until := time.UnixMilli(o.Until)
 	if o.Until == 0 {
-		until = time.UnixMilli(now.Add(o.Lifetime).UnixMilli())
+		until = time.UnixMilli(s.EndOf(o.Lifetime).UnixMilli())
 	}
 	if o.Renew {
 		c.Lifetime = o.Lifetime
@@ -154,7 +160,7 @@ func addEqualShares(claims []record.Claim, i int, offers []Offer, s Setting) {
 			if !s.counts(o) {
 				continue
 			}
-			trial[i], more = extended(trial[i], o, s.Now), more || len(o.Addresses) > share
+			trial[i], more = extended(trial[i], o, s), more || len(o.Addresses) > share
 			for _, a := range o.Addresses[:min(share, len(o.Addresses))] {
 				if !hasAddress(trial[i].Addresses, a) {
 					trial[i].Addresses = append(trial[i].Addresses, a)

@@ -239,10 +239,9 @@ func (r *Row) Sleep(d time.Duration) (changed bool) {
 // Shorten ends in time the offers that were dated by a clock which has been set back since. That cannot be undone,
 // so both the owner's clock and its peers' must call for it.
 func (r *Row) Shorten(s Setting, slack time.Duration) {
-	now := s.Now.Add(max(-s.Ahead, 0))
 	for _, w := range r.Words {
 		for i, o := range w.Offers {
-			latest := now.Add(o.Lifetime + min(o.Carried, o.Lifetime))
+			latest := s.EndOf(o.Lifetime + min(o.Carried, o.Lifetime))
 			if o.Until > latest.Add(slack).UnixMilli() {
 				w.Offers[i].Until = latest.UnixMilli()
 			}

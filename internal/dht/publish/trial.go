@@ -53,7 +53,7 @@ func (a *attempt) sayOnce(s ledger.Setting) {
 		a.trial.calls++
 	}
 	_, offers := a.intent.word()
-	offers[0].Until = s.Now.Add(a.intent.Lifetime).UnixMilli()
+	offers[0].Until = s.EndOf(a.intent.Lifetime).UnixMilli()
 	e.Label, a.offers, a.trial.last = a.intent.Label, offers, a.call
 	e.lastCall = a.call
 	e.EndInherited()

@@ -267,6 +267,19 @@ func TestALeaseThatIsKnownOnlyFromARecordCanBeStoppedByItsClient(t *testing.T) {
 	})
 }
 
+func TestALeaseHasItsLifetimeThoughTheClockIsSlow(t *testing.T) {
+	tell(t, func(s *story) {
+		s.book.Ahead = -8 * time.Minute
+		brief := onPort("1")
+		brief.Lifetime = 5 * time.Minute
+		s.Hold(key(0), brief)
+		if left := s.On(key(0), Tracker)[0].Until.Sub(time.Now().Add(8 * time.Minute)); left != brief.Lifetime {
+			s.Errorf("by the readers' clocks it has %v left", left)
+		}
+		s.expect(time.Minute, "[/ip4/0.0.0.0/tcp/1] 13m0s")
+	})
+}
+
 func TestCarryingALeaseOutranksNothing(t *testing.T) {
 	tell(t, func(s *story) {
 		edit := func() (edit uint64) {

@@ -68,7 +68,7 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 		if err = t.checkRoom(b, row, l.Door); err != nil {
 			return
 		}
-		leases, held := leasesIn(row, l.Door), Held{Lease: l, Key: key, Since: now, Until: now.Add(l.Lifetime)}
+		leases, held := leasesIn(row, l.Door), Held{Lease: l, Key: key, Since: now, Until: b.Setting().EndOf(l.Lifetime)}
 		held.round = t.round.Load()
 		if at := slices.IndexFunc(leases, isClient(l.Client)); at >= 0 && leases[at].Until.After(now) {
 			old := leases[at]

@@ -39,6 +39,8 @@ type Publisher interface {
 type Ledger struct {
 	// Users, if set, is the user's renewed offer under every key.
 	Users []multiaddr.Multiaddr
+	// Ahead is how far the clock is ahead of other peers'.
+	Ahead time.Duration
 
 	to      Publisher
 	mu      sync.Mutex
@@ -126,7 +128,9 @@ func (l *Ledger) Await(ctx context.Context, key record.Key) error {
 // Setting is as in [ledger.Book], and so are the rest.
 func (l *Ledger) Setting() ledger.Setting {
 	permit := func(source string) ledger.Permit { return l.permits[source] }
-	return ledger.Setting{Now: time.Now(), IPs: record.IPs{Home}, MaxLifetime: 48 * time.Hour, Permit: permit}
+	return ledger.Setting{
+		Now: time.Now(), Ahead: l.Ahead, IPs: record.IPs{Home}, MaxLifetime: 48 * time.Hour, Permit: permit,
+	}
 }
 
 // Row is explained at Setting.
