@@ -84,6 +84,20 @@ func TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer(t 
 	knownbug.Shows(t, "S2", errors.Is(n.find(content(0)).Err, ErrNotFound), "a saved key was not found")
 }
 
+// It hears just what the newcomer above does, but these ten are the whole network.
+func TestANewcomerWithoutACountWorksThoughAListedBootstrapPeerHasJustDied(t *testing.T) {
+	t.Parallel()
+	w, mainland, _ := castaway(t, false)
+	members := w.nodes[len(mainland):]
+	saved := members[9].save(renewed(2))
+	members[3].kill()
+	n := w.invite(0, members[:4])()
+	w.run(time.Minute)
+	n.expect(content(2), saved)
+	n.expect(content(0))
+	n.save(provide(1))
+}
+
 func TestALinkToADozenMembersWorksWhileFourAreOn(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)

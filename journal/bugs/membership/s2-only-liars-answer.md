@@ -14,4 +14,13 @@ Wanting an answer from each would be safer. With 5% of pairs blocked it would st
 
 **Tests.** `TestANewcomerWithoutACountWaitsForItsOneHonestBootstrapPeer`, `TestANewcomerWithoutACountWorksThoughAListedBootstrapPeerIsBlockedFromIt`, and the script `checked/known-newcomer-reaches-only-liars`. `TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer` is expected to fail.
 
-**What is left.** A dead bootstrap peer that liars list sends a newcomer the same datagrams as a blocked one that honest members list. Three signs of life were weighed, and none was built. A renewed announcement takes up to 20 minutes. A heartbeat from after the start takes up to one period, for a third of the newcomers with eight peers, by calculation. Any fresh heartbeat is quick, but still passes a peer that died in the last minute. A request that has a member fetch a signed nonce from the silent peer would close the gap. It adds to the protocol, and a bootstrap peer that has just died would then stop a newcomer as one that left long ago does.
+**What is left.** Two cures were built, in which a silent bootstrap peer counts only once a witness shows its heartbeat. Liars cannot forge one. Neither was kept, since each makes [S10](s10-stale-bootstrap-peer.md) worse. These runs are simulated.
+
+| A listed peer counts | Ten liars list a peer that died 0, 2 or 20 minutes ago | One of six bootstrap peers of 20 honest members died as long ago | One of three is blocked: first answer |
+|---|---|---|---|
+| Always, as now | Misled in all three | Works in all three | 3.1 s |
+| With a heartbeat from after the newcomer's start | Never misled | Still times out after 30 minutes, in all three | 14 to 20 s |
+| With one of the last 55 s before that start | Misled in the first | Works in the first only | 3.1 s |
+
+No rule in the newcomer can do better. The liars run the honest program, so it hears the same from them as from a whole community of ten in which that peer has just died. A rule that stops it among the one stops it among the other,
+and one bootstrap peer is then indispensable. `TestANewcomerWithoutACountWorksThoughAListedBootstrapPeerHasJustDied` has that second community. Only knowledge from outside tells them apart, which a link or a founder gives.
