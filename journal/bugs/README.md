@@ -58,6 +58,9 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 - [T10: holders forgot the versions that a restored owner had displaced](publishing/t10-displaced-versions-forgotten.md)
 - [T11: a list that was given offline under a slow clock loses to an earlier word (no design can avoid it)](publishing/t11-unsent-word-with-a-slow-date.md)
+- [T12: among under 8 members, a restore can take a pointer back (open)](publishing/t12-pointer-goes-back-among-few.md)
+- [T13 and T14: a program's word ranks too high for one restore, and out of reach for another (open)](publishing/t13-t14-programs-lag.md)
+- [One start without the identity dropped all offers for once](publishing/x-new-identity-drops-offers-for-once.md)
 - [Leads on owners that could lose or undo a word, and what came of each](publishing/x-leads-on-owners.md)
 - [A backup that was restored while all others were off took a pointer back](publishing/x-lone-restore-takes-pointer-back.md)
 - [One start without the identity erased all pointers](publishing/x-new-identity-erases-pointers.md)
@@ -283,6 +286,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 ## Clocks
 
 - [S8: a node whose clock was refused passed every health check](clocks/s8-refused-clock-looks-healthy.md)
+- [A slow clock had records saved that had already expired](clocks/x-slow-clock-saves-expired.md)
 - [T8: offers for once lost their lifetime to a slow clock or a partition](clocks/t8-once-shortened.md)
 - [K3: five minutes with a fast clock erased records and marks](clocks/k3-fast-clock.md)
 - [P6: a key that was tried with a fast clock could not be provided or withdrawn](clocks/p6-fast-clock-spoils-keys.md)

@@ -197,6 +197,12 @@ Announcements had outlasted `Lifetime` because a member dates its first one at t
 
 Only its author has read this change.
 
+## The later work on owners
+
+- The ledger's model judges the user's word for 14 days again, and passes 40,000 histories. Those do not reach T13, which has a test of its own.
+- `TestARenewalOnABackupOutranksTheProgramsWordThatReadersHaveSeenSince` is back with its old story, as the expected failure T14.
+- **To be checked:** the short record in `TestClocksMinutesApartWorkTogether` has a lifetime of 1 minute, and no longer 5. Its owner is 4 minutes slow, which used to come off the lifetime. So it ends at the same true time as before, and the assertions are the same.
+
 ## What is left unchecked
 
 Seed 74 lost its mark as an expected failure when it passed, and has it again, since it denies a record on other dice. The weaker tests that the verdicts above name have not all been restored. Nobody else has read 749149e8.

@@ -37,3 +37,16 @@ func TestAClockThatIsSetBackProlongsNoLease(t *testing.T) {
 	row.Shorten(setBack, time.Minute)
 	knownbug.Shows(t, "Y4", row.Leases(record.Tracker, setBack.Now.Add(30*time.Minute)), "a lease of an hour has lasted 80 minutes")
 }
+
+func TestARenewalOnABackupOutranksTheProgramsWordThatReadersHaveSeenSince(t *testing.T) {
+	var row Row
+	row.Say(record.User, []Offer{{Lifetime: time.Hour, Renew: true}}, Date{Time: then.Add(-240 * time.Hour), Agreed: true})
+	save(t, &row)
+	backup := row
+	lease := Offer{Addresses: [][]byte{blank}, Lifetime: time.Hour, Until: upgrade.Now.Add(time.Hour).UnixMilli()}
+	row.Say(record.Tracker, []Offer{lease}, Date{Time: upgrade.Now, Agreed: true})
+	seen, later := save(t, &row), upgrade
+	later.Now = seen.Keep().Add(time.Hour)
+	outranked := backup.Draft(later, later.Now).Seq <= seen.Seq()
+	knownbug.Shows(t, "T14", outranked, "those readers refuse it, and no holder can tell the owner")
+}

@@ -400,7 +400,7 @@ func (m *model) judge(r record.Record, ownerOff bool) string {
 	}
 	for writer := record.User; writer < record.Writers; writer++ {
 		want, got := m.last(writer), portIn(r, writer)
-		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= programLag)) {
+		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= record.MaxLag)) {
 			continue
 		}
 		if m.mayBeUndone(want) {
