@@ -79,3 +79,27 @@ func TestAReaderThatStandsStillDuringALookupDeniesNoRecord(t *testing.T) {
 		})
 	}
 }
+
+// The others have shared the wrong time for a while, as Sybils would. The reader asks before its clock has been voted on.
+func TestAReaderWhoseClockHasJustJumpedDeniesNoRecord(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 14)
+	for range 3 {
+		n := w.add()
+		n.monotonic = true
+		n.start().awaitServing()
+	}
+	w.nodes[0].save(provide(0))
+	w.run(5 * time.Minute)
+	reader := w.nodes[14]
+	for _, n := range w.nodes[15:] {
+		n.offset = 3 * time.Hour
+		n.resume()
+	}
+	w.run(time.Minute)
+	reader.offset = 3 * time.Hour
+	reader.resume()
+	if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("the error is %v", r.Err)
+	}
+}

@@ -35,8 +35,8 @@ func (g *Reading) unsure(versions []record.Record) bool {
 	switch {
 	case g.env.Since(g.began) > Deadline:
 		return true // The peer has stood still, and what it had heard may have run out and been renewed since.
-	case g.env.ClockIsOff():
-		return true // Those with the right time may all have lapsed by it, so that the rest pass for the whole network.
+	case g.clockMayHideMembers():
+		return true
 	case g.renewalMayBeLate() || slices.ContainsFunc(g.tally.dead(g.env.Now()), g.mayStillBeLive):
 		return true
 	case g.tally.cached:
@@ -45,6 +45,16 @@ func (g *Reading) unsure(versions []record.Record) bool {
 		return !g.search.whole()
 	}
 	return g.home != nil && !g.home.Whole() // A spot check has no home, and repeats a page that was whole.
+}
+
+// clockMayHideMembers reports whether those with the right time may have lapsed by this peer's clock, so that the
+// few who share it pass for the whole network.
+func (g *Reading) clockMayHideMembers() bool {
+	if g.env.ClockIsAgreed() || g.env.ClockIsOff() || g.Census == nil {
+		return g.env.ClockIsOff()
+	}
+	live, lapsed := g.Census()
+	return lapsed > live
 }
 
 // mayStillBeLive reports whether a version has run out by this peer's clock, and not by those of the members whom it

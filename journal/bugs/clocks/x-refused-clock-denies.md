@@ -11,4 +11,7 @@ It knew that its clock was off, by 50 votes to 6 and by 14 to 0. But only `Shunn
 
 **Test.** `TestReadersWhoseClocksAreHoursFastDenyNoRecord` got "not found" before, with 3 fast members and 13 dead. Neither seed denies a record now. Seed 1200013 has two `lost` records, as it had before.
 
-**Cost.** Liars who are most of the members that answer can make keys without records time out in one more way.
+**Just after a jump.** Seed 1300075 then showed the same before the vote was over. Under a second after its clock had jumped 15 hours, a reader took the word of five Sybils.
+So no answer is whole either while the clock is unchecked and most members have lapsed by it. `TestAReaderWhoseClockHasJustJumpedDeniesNoRecord` got "not found" before.
+
+**Cost.** After a long absence from a community that has shrunk by over half, a key without records waits for the clock to be agreed. By the code that takes 6 s among under 16 peers. Liars who are most of the members that answer can make keys without records time out in one more way.
