@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // By their clocks all others have lapsed, and the record has run out. So they seem to be the whole network.
@@ -102,4 +103,21 @@ func TestAReaderWhoseClockHasJustJumpedDeniesNoRecord(t *testing.T) {
 	if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("the error is %v", r.Err)
 	}
+}
+
+// As in soak seed 74, the owner's clock is slow by over half of the lifetime.
+func TestARenewedRecordIsNotDeniedBetweenTheRenewalsOfASlowOwner(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	owner, in := w.add(), renewed(0)
+	owner.offset, in.Lifetime = -167*time.Second, 217*time.Second
+	owner.start().awaitServing()
+	w.run(time.Minute)
+	owner.save(in)
+	denied := false
+	for range 60 {
+		denied = denied || errors.Is(w.nodes[0].find(in.Key).Err, ErrNotFound)
+		w.run(10 * time.Second)
+	}
+	knownbug.Shows(t, "Q2", denied, "the record was not found")
 }
