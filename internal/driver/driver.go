@@ -44,6 +44,8 @@ type Config struct {
 	// Socket and Disk are the Driver's to close, if Start succeeds.
 	Socket Socket
 	Disk   Disk
+	// SharesLink is as in dht.Config.
+	SharesLink func(own, public netip.Addr) bool
 	// Saved, if set, reads what Disk holds.
 	Saved func(keep func(dht.Entry)) error
 	// Settled, if set, takes the place of Saved and of joining. It is for benchmarks.
@@ -119,7 +121,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
-		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved,
+		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: cfg.SharesLink,
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

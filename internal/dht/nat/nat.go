@@ -45,6 +45,9 @@ type Monitor struct {
 	Changed func()
 	// Survey, if set, asks the home of a point at which address it sees the peer.
 	Survey func(point keyspace.Point, done func(seenAt []netip.AddrPort))
+	// SharesLink, if set, reports whether an address of the machine's is on the interface that leads to the peer's
+	// public one in the other IP version.
+	SharesLink func(own, public netip.Addr) bool
 
 	env     *env.Env
 	ep      *rpc.Endpoint
@@ -98,6 +101,8 @@ type family struct {
 	unanswered int
 	// worksElsewhere is when a member who does not answer us in this version last said that it works for others.
 	worksElsewhere time.Time
+	// beside is since when a pioneer has seen the other version go out by the interface that has its address in this.
+	beside time.Time
 	dialBack
 }
 

@@ -218,6 +218,35 @@ func TestAPioneerTellsOfItsAddressThoughAKnockCameFirst(t *testing.T) {
 	}
 }
 
+func TestAPioneerTellsOfNoAddressBesideTheWayByWhichItGoesOut(t *testing.T) {
+	s, inVPN := newScene(3), true
+	home := netip.MustParseAddrPort("[2a00:1:2::3]:7500")
+	s.SharesLink = func(netip.Addr, netip.Addr) bool { return !inVPN }
+	s.setLocal([]netip.AddrPort{netip.MustParseAddrPort("10.8.0.2:7500"), home})
+	s.Advance(time.Minute)
+	s.families[wire.IPv4].open = true
+	for _, inVPN = range []bool{true, false, true} {
+		if s.Advance(30 * time.Second); slices.Contains(s.Addresses(), home) == inVPN {
+			t.Errorf("in a VPN is %t, and it has %v", inVPN, s.Addresses())
+		}
+	}
+}
+
+func TestAPioneerTellsOfNoAddressWhileItsVPNIsDownBehindAKillSwitch(t *testing.T) {
+	s, inVPN := newScene(3), true
+	home := netip.MustParseAddrPort("[2a00:1:2::3]:7500")
+	s.SharesLink = func(netip.Addr, netip.Addr) bool { return !inVPN }
+	s.setLocal([]netip.AddrPort{netip.MustParseAddrPort("10.8.0.2:7500"), home})
+	s.Advance(time.Minute)
+	s.families[wire.IPv4].open, inVPN = true, false
+	for _, member := range s.members {
+		member.Serve = rpctest.Silent
+	}
+	if s.Until(time.Minute, func() bool { return slices.Contains(s.Addresses(), home) }); slices.Contains(s.Addresses(), home) {
+		t.Error("it would tell of the home's address once the VPN is back")
+	}
+}
+
 // misled makes a scene's network one of several zones. So many fifths of our polls say that we are at the given address, and so does a third of each home that is surveyed.
 func misled(fifths keyspace.Point, at func(*scene) netip.AddrPort) (s *scene, surveys *int) {
 	s, surveys = newScene(300), new(int)

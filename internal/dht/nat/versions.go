@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -68,16 +69,21 @@ func (m *Monitor) giveUp(f *family) {
 // few members have that version to give any. Otherwise a network whose bootstrap peers are listed in one
 // version would never come to use the other. Polls and probes correct it as soon as there is anyone to ask.
 // Until then nobody else can, so it follows the machine's address, and stands only while the other version is open.
+// Where that version goes out by another interface, as by a VPN, the address may be just what is to be hidden.
 func (m *Monitor) pioneer(f *family) {
-	local, working := m.local.public[f.ip], m.ep.Families.Working
+	local, working, other := m.local.public[f.ip], m.ep.Families.Working, &m.families[f.ip.Other()]
 	if !local.IsValid() || !m.members.Knows(m.env.Self.Position) {
 		return
 	}
-	member := m.families[f.ip.Other()].open
-	if f.public.IsValid() && !working[f.ip] && working[f.ip.Other()] && (!m.local.Has(f.public) || f.open && !f.proven && !member) && m.rare(f) {
+	member, silent := other.open, !working[f.ip] && working[other.ip]
+	if f.public.IsValid() && silent && m.rare(f) && (!m.local.Has(f.public) || f.open && !f.proven && !member || m.isApart(f, f.public)) {
 		m.giveUp(f)
 	}
 	if f.public.IsValid() || !member || !m.rare(f) {
+		f.beside = time.Time{}
+		return
+	}
+	if !m.leadsOutBeside(f, local) {
 		return
 	}
 	if m.env.Since(f.worksElsewhere) < worksElsewhereFor {
@@ -88,6 +94,26 @@ func (m *Monitor) pioneer(f *family) {
 	f.restart()
 	m.save(f)
 	m.Changed()
+}
+
+// isApart reports whether f's other version goes out by another interface than the one that has own.
+func (m *Monitor) isApart(f *family, own netip.AddrPort) bool {
+	public := m.families[f.ip.Other()].public
+	return m.SharesLink != nil && (!public.IsValid() || !m.SharesLink(own.Addr(), public.Addr()))
+}
+
+// leadsOutBeside reports whether peers have answered in f's other version by the interface that has own. The routes
+// alone are not enough, since they fall back to it while a VPN is down, though a firewall lets nothing out.
+func (m *Monitor) leadsOutBeside(f *family, own netip.AddrPort) bool {
+	if m.isApart(f, own) {
+		f.beside = time.Time{}
+		return false
+	}
+	if f.beside.IsZero() {
+		f.beside = m.env.Now()
+	}
+	other := &m.families[f.ip.Other()]
+	return m.SharesLink == nil || other.answered.After(f.beside) && other.doubted.IsZero()
 }
 
 // rare reports whether too few members have an IP version for their silence in it to say anything.

@@ -1,0 +1,47 @@
+package udp
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// SharesLink reports whether an address of this machine is on the interface that has a public one, or else on that by
+// which the machine goes out in the public one's IP version. It reports false if the system does not say.
+func SharesLink(own, public netip.Addr) bool {
+	neighbours := addressesBeside(own)
+	return slices.Contains(neighbours, public) || slices.Contains(neighbours, sourceFor(public))
+}
+
+// addressesBeside returns all of the interface that has own.
+func addressesBeside(own netip.Addr) []netip.Addr {
+	interfaces, _ := net.Interfaces()
+	for _, in := range interfaces {
+		var ips []netip.Addr
+		addrs, _ := in.Addrs()
+		for _, a := range addrs {
+			if prefix, err := netip.ParsePrefix(a.String()); err == nil {
+				ips = append(ips, prefix.Addr())
+			}
+		}
+		if slices.Contains(ips, own) {
+			return ips
+		}
+	}
+	return nil
+}
+
+// sourceFor returns the address from which the system would send to the internet in an IP version, or zero.
+// Nothing is sent.
+func sourceFor(like netip.Addr) netip.Addr {
+	anywhere := netip.MustParseAddrPort("192.0.2.1:9")
+	if like.Is6() {
+		anywhere = netip.MustParseAddrPort("[2001:db8::1]:9")
+	}
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(anywhere))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer conn.Close()
+	return unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()).Addr()
+}
