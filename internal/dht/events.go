@@ -398,6 +398,7 @@ func (p *Peer) setClock(now time.Time) {
 		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.
 	}
 	if slept < -pausedAfter { // The clock has been set back.
+		p.publisher.SetBack(-slept)
 		p.nat.ClockJumped()
 		p.roll.announcer.Doubt()
 	}

@@ -167,6 +167,50 @@ func TestLeasesSleepWithTheirPrograms(t *testing.T) {
 	}
 }
 
+// stepClock sets the owner's clock while it runs.
+func (s stage) stepClock(offset time.Duration) {
+	s.owner.offset = offset
+	s.run(soon)
+}
+
+func TestAClockThatIsSetBackNeitherProlongsNorShortensALease(t *testing.T) {
+	const day = 24 * time.Hour
+	lease := func(s stage) {
+		s.owner.lease(content(0), record.Tracker, leaseAt(1, 20*time.Minute))
+		s.run(10 * time.Minute)
+	}
+	for name, story := range map[string]func(stage){
+		"fast from the start": func(s stage) { s.owner.restartWithClock(day); lease(s); s.stepClock(0) },
+		"a little fast":       func(s stage) { s.owner.restartWithClock(8 * time.Minute); lease(s); s.stepClock(0) },
+		"ahead and back":      func(s stage) { lease(s); s.stepClock(day); s.stepClock(0) },
+		"back and ahead":      func(s stage) { lease(s); s.stepClock(-day); s.stepClock(0) },
+		"from an earlier run": func(s stage) { lease(s); s.owner.restartWithClock(day); s.stepClock(0) },
+		"a restart corrects":  func(s stage) { lease(s); s.stepClock(-day); s.owner.restartWithClock(0) },
+		"a restart corrects a little": func(s stage) {
+			lease(s)
+			s.stepClock(-8 * time.Minute)
+			s.run(30 * time.Second)
+			s.owner.restartWithClock(0)
+		},
+		"a restart follows": func(s stage) {
+			s.owner.restartWithClock(day)
+			lease(s)
+			s.stepClock(0)
+			s.run(30 * time.Second)
+			s.owner.restartWithClock(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.owner.monotonic = true
+			s.owner.restartWithClock(0)
+			story(s)
+			s.settles(8*time.Minute, 1)
+			s.settles(3 * time.Minute)
+		})
+	}
+}
+
 func TestAClockThatIsWrongForOneRunEndsNoOfferAndProlongsNone(t *testing.T) {
 	for _, offset := range []time.Duration{30 * time.Hour, -30 * time.Hour} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {

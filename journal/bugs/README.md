@@ -302,6 +302,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [An offer that two fast clocks had spoiled was not found until it was provided again](clocks/x-fast-pair-offer-stays-unfound.md)
 - [After a restore, an offer that a fast clock had dated undid a later withdrawal](clocks/x-intent-dated-ahead.md)
 - [Members with the right time refused their own clocks for minutes](clocks/x-right-clocks-refused.md)
+- [Y4: a clock that was set back prolonged a lease by up to its lifetime](clocks/y4-set-back-prolongs-leases.md)
 - [A clock that was set back prolonged a record or shortened a carried lease, and an inherited offer was still carried](clocks/x-set-back-and-carry.md)
 - [An owner with a slow clock went back on a version that it had saved](clocks/x-slow-clock-disowns-saved.md)
 - [A withdrawal that was accepted under a slow clock was dropped](clocks/x-slow-clock-drops-withdrawal.md)

@@ -28,7 +28,7 @@ func TestANameThatIsLearnedAfterARestoreIsNotWithdrawn(t *testing.T) {
 	knownbug.Shows(t, "Y4", !backup.Stands(upgrade) && !backup.Waits(upgrade), "the name is withdrawn, though the node has not moved")
 }
 
-func TestAClockThatIsSetBackProlongsNoLease(t *testing.T) {
+func TestAClockThatIsSetBackBetweenTwoRunsProlongsNoLease(t *testing.T) {
 	var row Row
 	lease := Offer{Addresses: [][]byte{blank}, Lifetime: time.Hour, Until: upgrade.Now.Add(time.Hour).UnixMilli()}
 	row.Say(record.Tracker, []Offer{lease}, Date{Time: upgrade.Now, Agreed: true})

@@ -236,6 +236,21 @@ func (r *Row) Sleep(d time.Duration) (changed bool) {
 	return changed
 }
 
+// Shift returns r with the ends of those leases moved that were last asked for at or after a time, in Unix milliseconds.
+func (r *Row) Shift(d time.Duration, askedFrom int64) Row {
+	shifted := *r
+	shifted.Words = slices.Clone(r.Words)
+	for i, w := range shifted.Words {
+		shifted.Words[i].Offers = slices.Clone(w.Offers)
+	}
+	for o := range shifted.leases {
+		if o.Until-(o.Lifetime+o.Carried).Milliseconds() >= askedFrom {
+			o.Until = max(o.Until+d.Milliseconds(), 1)
+		}
+	}
+	return shifted
+}
+
 // Shorten ends in time the offers that were dated by a clock which has been set back since. That cannot be undone,
 // so both the owner's clock and its peers' must call for it.
 func (r *Row) Shorten(s Setting, slack time.Duration) {

@@ -105,6 +105,7 @@ type Publisher struct {
 	heldBack bool
 	auditor  auditor
 	permits  permits
+	steps    clockSteps
 	// foreign are the pointers of other identities, which stay on disk as they are in case their owner comes back.
 	foreign []disk.Entry
 
@@ -141,9 +142,11 @@ func NewPublisher(n Needs) *Publisher {
 	if !n.Newborn {
 		p.started = p.env.Now()
 	}
+	p.steps.datedFrom = p.env.Now().UnixMilli()
 	p.timer.Fire = p.work
 	p.districts.contacted = recent.New[netip.AddrPort, time.Time](entriesKept)
 	p.auditor.start(p)
+	p.env.OnClockChange(p.confirmSteps)
 	p.env.OnClockChange(p.Resume)
 	return p
 }

@@ -22,7 +22,7 @@ func (p *Publisher) write(e *entry) {
 }
 
 func (p *Publisher) onDisk(e *entry) disk.Entry {
-	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: p.signAgain(e).Encode(e.attacked)}
+	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: p.rowForDisk(p.signAgain(e)).Encode(e.attacked)}
 }
 
 // InPieces returns a function that gives what p has on disk, a few entries at each call and then none. p may change
