@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/host/udp"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -145,9 +146,18 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 				"it is still at %v, which is not this machine's address; give its host", addrs[0])
 		}
 	case alone:
-		addrs = append([]netip.AddrPort{status.Mapping.External}, n.local()...)
+		addrs = append([]netip.AddrPort{status.Mapping.External}, n.unhidden()...)
 	}
 	return n.contactsAt(addrs), nil
+}
+
+// unhidden returns the machine's addresses, but for those that a VPN may be hiding. Any will do that the user has
+// chosen, and in a private network.
+func (n *Node) unhidden() []netip.AddrPort {
+	isChosen := n.network.Private || n.device != "" || !n.addr.Addr().IsUnspecified()
+	return slices.DeleteFunc(slices.Clone(n.local()), func(own netip.AddrPort) bool {
+		return !isChosen && udp.IsBypassed(own.Addr())
+	})
 }
 
 // mayHaveMoved reports whether n only remembers its addresses, and the machine has others. Its folder may be from

@@ -38,6 +38,7 @@ func TestNoLeaks(t *testing.T) {
 		"Kubo moves into a VPN":           kuboMovesIntoAVPN,
 		"Kubo first calls after the drop": kuboFirstCallsAfterTheDrop,
 		"Kubo has a relay at home":        kuboHasARelayAtHome,
+		"a founder invites from a VPN":    founderInvites,
 		"the VPN comes up under the node": vpnComesUp,
 		"--interface":                     nodeBoundToTheVPN,
 		"the node restarts outside":       nodeRestartsOutside,
@@ -294,6 +295,22 @@ func kuboHasARelayAtHome(h *vpnHome) {
 		found, _ := h.internet.Members[0].API.Find(h.t.Context(), key, api.Query{})
 		return len(found.Records) > 0 && !isAt(found, h.own)
 	})
+}
+
+// founderInvites has a VPN that carries only IPv4, and a node that nobody has seen yet.
+func founderInvites(h *vpnHome) {
+	const home = "2001:db8:100::2"
+	h.Run("ip", "address", "add", home+"/64", "dev", "eth0", "nodad")
+	h.Run(h.internet.Program, "network", "new", "own", "--difficulty", "1")
+	h.Start(h.internet.Program, "node", "--network", "own.toml")
+	namesHome := func() bool {
+		said, _ := h.Try(h.internet.Program, "invite", "--json")
+		return strings.Contains(said, home)
+	}
+	timed(h.t, "the link has the machine's address", namesHome)
+	if h.connect(); namesHome() {
+		h.t.Error("it has in the VPN too")
+	}
 }
 
 // vpnComesUp has a node that still takes the home for its address when a program in the new VPN first calls.

@@ -480,6 +480,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A private torrent from a bare magnet link was published again when it was resumed](vpns-and-doors/x-private-magnet-published-again.md)
 - [A reverse proxy's visitors had the API without the token](vpns-and-doors/x-proxy-visitor-names-localhost.md)
 - [The home address stayed published for a Kubo that had moved into a VPN](vpns-and-doors/x-refused-kubo-carried.md)
+- [A founder's first link named the IPv6 address that its VPN hid](vpns-and-doors/x-founders-link-in-a-vpn.md)
 - [A member in a VPN announced its home's IPv6 address](vpns-and-doors/x-pioneer-in-a-vpn.md)
 - [A relay at the home's address is published inside a VPN](vpns-and-doors/x-relay-at-home.md)
 - [A queued lease could be published after its VPN had dropped](vpns-and-doors/x-retry-publishes-outside-vpn.md)

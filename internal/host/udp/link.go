@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,6 +12,13 @@ import (
 func SharesLink(own, public netip.Addr) bool {
 	neighbours := addressesBeside(own)
 	return slices.Contains(neighbours, public) || slices.Contains(neighbours, sourceFor(public))
+}
+
+// IsBypassed reports whether the machine goes out by another interface than the one that has own, as it does in a VPN.
+// That goes by IPv4 if there is a route in it, since many VPNs carry nothing else.
+func IsBypassed(own netip.Addr) bool {
+	source, neighbours := cmp.Or(sourceFor(netip.IPv4Unspecified()), sourceFor(own)), addressesBeside(own)
+	return source.IsValid() && len(neighbours) > 0 && !slices.Contains(neighbours, source)
 }
 
 // addressesBeside returns all of the interface that has own.
