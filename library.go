@@ -148,3 +148,6 @@ func (n *Node) libraryPage(
 	}
 	return l, nil
 }
+
+// Name returns what [Node.SetNames] was told that a key is called, if anything.
+func (n *Node) Name(key Key) string { return n.names.Of(key.String()) }

@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/torrent"
@@ -141,7 +142,8 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 			return isOurs
 		})
 	} else {
-		result, err = torrent.Attach(ctx, program.open(at), announceURL, ours)
+		expect := func(names map[lanternway.Key]string) { _ = c.SetNames(ctx, names) } // They are given again below.
+		result, err = torrent.Attach(ctx, program.open(at), announceURL, ours, expect)
 	}
 	// A client whose port is left to chance takes one for each interface, and its settings have none of them.
 	ports := []uint16{result.Port}

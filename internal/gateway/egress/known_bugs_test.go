@@ -39,3 +39,11 @@ func TestAnyAddressInAPPPVPNIsNotThatOfAPPPLine(t *testing.T) {
 		knownbug.Shows(m.t, "ppp-line-or-vpn", m.permit(id) == at(home), "the home is published")
 	})
 }
+
+func TestAClientThatAnnouncedBeforeItHadALinkIsPublishedOnceItHasOne(t *testing.T) {
+	story(t, func(m *machine) {
+		id := m.hold(m.callFrom(lo, lo))
+		m.change(func() { m.callFrom(lo, lo, "192.168.1.2") }) // It listens there too now, and does not call again.
+		knownbug.Shows(m.t, "announce-without-a-link", m.permit(id) == suspended, "it stays withheld")
+	})
+}

@@ -50,7 +50,7 @@ var reasons = []struct {
 		"no-port", "It still gets peers. To be found as well, it must listen at a port, without a proxy.",
 	}},
 	{ErrNotHeld, false, Reason{
-		"not-held", "If the torrent is yours, raise its limit on connections, and have the client announce it again.",
+		"not-held", `If the torrent is yours, run "lanternway attach" or raise its limit on connections, and have the client announce it again.`,
 	}},
 	{ErrMayBePrivate, false, Reason{"may-be-private", `Run "lanternway attach" again.`}},
 	{door.ErrToken, false, Reason{"token", "If the program is yours, give it the token from the node's token file."}},

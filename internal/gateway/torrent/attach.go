@@ -73,11 +73,14 @@ type Result struct {
 //
 // A magnet link that names no tracker may yet turn out to be private. It gets a URL that says so, which a later
 // call replaces or takes off.
-func Attach(ctx context.Context, c Client, announceURL string, aliases []string) (r Result, err error) {
+//
+// expect is given the names of the public torrents before any of them can announce.
+func Attach(ctx context.Context, c Client, announceURL string, aliases []string, expect func(map[lanternway.Key]string)) (r Result, err error) {
 	all, err := r.begin(ctx, c)
 	if err != nil {
 		return r, err
 	}
+	expect(publicNames(all))
 	aliases = append([]string{announceURL}, aliases...)
 	for _, t := range all {
 		named, guessed := t.trackersAt(aliases...), t.trackersAt(unread(aliases)...)
@@ -114,6 +117,18 @@ func Attach(ctx context.Context, c Client, announceURL string, aliases []string)
 		}
 	}
 	return r, nil
+}
+
+func publicNames(all []torrent) map[lanternway.Key]string {
+	names := map[lanternway.Key]string{}
+	for _, t := range all {
+		for _, key := range t.Keys {
+			if !t.Private && !t.unread {
+				names[key] = t.Name
+			}
+		}
+	}
+	return names
 }
 
 // Detach takes our tracker, under any of its URLs, off each torrent in c, but for a private one that has no other and so came with it.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/lanternway"
 )
 
 // The keys of each are out of order, so that a hash of anything but these very bytes would be wrong.
@@ -122,10 +124,22 @@ func TestWhichTorrentsGetTheTracker(t *testing.T) {
 	} {
 		one := torrent{File: File{Private: c.private}, unread: c.unread, trackers: strings.Fields(c.trackers)}
 		attached, detached, urls := &fakeClient{torrent: one}, &fakeClient{torrent: one}, []string{"ours", "alias", "http://127.0.0.1:7400"}
-		r, _ := Attach(t.Context(), attached, "ours", urls)
+		r, _ := Attach(t.Context(), attached, "ours", urls, ignoreNames)
 		Detach(t.Context(), detached, func(url string) bool { return slices.Contains(urls, url) })
 		if strings.Join(attached.done, " ") != c.attach || strings.Join(detached.done, " ") != c.detach || (r.Changed+r.Cleared == 1) != (c.attach != "") {
 			t.Errorf("%+v: attaching did %s and says %+v, and detaching did %s", c, attached.done, r, detached.done)
+		}
+	}
+}
+
+func ignoreNames(map[lanternway.Key]string) {}
+
+func TestAPublicTorrentIsNamedBeforeItCanAnnounce(t *testing.T) {
+	for _, private := range []bool{false, true} {
+		client, named := &fakeClient{torrent: torrent{File: File{Name: "film", Keys: []lanternway.Key{{}}, Private: private}}}, false
+		Attach(t.Context(), client, "ours", nil, func(names map[lanternway.Key]string) { named = len(names) == 1 && len(client.done) == 0 })
+		if named == private {
+			t.Errorf("private is %t, and named in time is %t", private, named)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func attachTo(t *testing.T, rpc http.HandlerFunc) error {
 	server := httptest.NewServer(rpc)
 	defer server.Close()
 	at, _ := url.Parse(server.URL)
-	_, err := Attach(t.Context(), Transmission(*at), announceAt, nil)
+	_, err := Attach(t.Context(), Transmission(*at), announceAt, nil, ignoreNames)
 	return err
 }
 
@@ -83,7 +83,7 @@ func TestAClientThatHangsIsSaidTo(t *testing.T) {
 		at, _ := url.Parse(server.URL)
 		for _, client := range []Client{Transmission(*at), QBittorrent(*at)} {
 			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-			if _, err := Attach(ctx, client, server.URL, nil); err == nil || !strings.Contains(err.Error(), "paused, busy or stuck") {
+			if _, err := Attach(ctx, client, server.URL, nil, ignoreNames); err == nil || !strings.Contains(err.Error(), "paused, busy or stuck") {
 				t.Errorf("%T: %v", client, err)
 			}
 			cancel()

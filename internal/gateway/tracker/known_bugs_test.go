@@ -42,3 +42,12 @@ func TestAForgedAnnounceAmidABurstIsNotPublished(t *testing.T) {
 		knownbug.Shows(t, "forged-announce", clientsOn(tracker, forgedTorrent) == "6881", "the forged torrent has a lease")
 	})
 }
+
+func TestAFullTorrentThatWasNeverAttachedIsPublished(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		const quiet, full = 0, 2000 // The client takes no handshake for a full one either.
+		seed(tracker, quiet, 6881, "User-Agent", "qBittorrent/4.5.2")
+		seed(tracker, full, 6881, "User-Agent", "qBittorrent/4.5.2")
+		knownbug.Shows(t, "full-torrent", clientsOn(tracker, full) == "", "a real torrent is refused as forged")
+	})
+}

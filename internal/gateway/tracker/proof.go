@@ -107,6 +107,12 @@ func (r *room) checkStart(ctx context.Context, a announce) error {
 	return nil
 }
 
+// mayBeFull reports whether a refused handshake says nothing against a. libtorrent turns a caller away alike for a
+// torrent that it lacks and for one that has all the peers it takes. Only the user gives names, as attach does.
+func (t *Tracker) mayBeFull(a announce) bool {
+	return slices.Contains(onLibtorrent, a.program) && t.node.Name(a.key()) != ""
+}
+
 // disprovesStop reports whether the client of the lease that a would end still serves its torrent.
 func (t *Tracker) disprovesStop(ctx context.Context, a announce) bool {
 	// libtorrent has a key for each torrent, which a stranger does not know.

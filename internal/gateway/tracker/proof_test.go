@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -30,6 +31,21 @@ func TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished(t *testing.T) {
 		}
 		if shown := tracker.Refusals.Tallies(); len(shown) != 1 || shown[0].Code != "not-held" {
 			t.Errorf("the status has %v", shown)
+		}
+	})
+}
+
+func TestAnAttachedTorrentIsPublishedThoughLibtorrentHasNoRoomForAHandshake(t *testing.T) {
+	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		const quiet, full, forged = 0, 1, 2
+		node.names = map[lanternway.Key]string{numbered(full): "popular"}
+		tracker.room.has = func(_ context.Context, _ netip.AddrPort, hash string) bool {
+			return hash == fmt.Sprintf("%020d", quiet)
+		}
+		for torrent := range 3 {
+			if seed(tracker, torrent, 6881, "User-Agent", "qBittorrent/4.5.2"); (clientsOn(tracker, torrent) == "") != (torrent == forged) {
+				t.Errorf("torrent %d has the clients %q", torrent, clientsOn(tracker, torrent))
+			}
 		}
 	})
 }

@@ -35,7 +35,10 @@ type fakeNode struct {
 	answer    lanternway.Answer
 	failure   error
 	published chan string
+	names     map[lanternway.Key]string
 }
+
+func (n *fakeNode) Name(key lanternway.Key) string { return n.names[key] }
 
 func (n *fakeNode) Key() lanternway.PeerKey      { return lanternway.PeerKey{0} }
 func (n *fakeNode) Network() *lanternway.Network { return lanternway.NewNetwork("club") }
