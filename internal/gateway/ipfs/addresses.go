@@ -159,7 +159,7 @@ func (rt *Router) areOutdated(id PeerID, addresses []multiaddr.Multiaddr) bool {
 const addressPeriod = 30 * time.Second
 
 // TendAddresses has the attached Kubo provide its files again when their leases have an address that would now be
-// replaced, until ctx ends. Those leases are withheld once a VPN has come up.
+// replaced, or have none though it has one, until ctx ends. The former are withheld once a VPN has come up.
 func (rt *Router) TendAddresses(ctx context.Context) {
 	isInVPN := rt.gate.IsInVPN()
 	for ticks := time.Tick(addressPeriod); ; {
@@ -180,11 +180,27 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 		return wasInVPN
 	}
 	isInVPN = rt.gate.IsInVPN()
-	if rt.areOutdated(id, rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) {
+	if rt.areOutdated(id, rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) || rt.hasGainedAddresses(ctx, k, id) {
 		if !k.isRunning(ctx) {
 			return wasInVPN
 		}
 		k.reprovide(ctx)
 	}
 	return isInVPN
+}
+
+// hasGainedAddresses reports whether k was last published without an address, as when it had no link, and has one now.
+// It says so once for the same ones, in case Kubo's rounds leave them out.
+func (rt *Router) hasGainedAddresses(ctx context.Context, k Kubo, id PeerID) bool {
+	var reply struct{ Addresses []multiaddr.Multiaddr }
+	if !isBare(rt.lastOf(id).Addresses) {
+		rt.gained = nil
+		return false
+	}
+	if k.call(ctx, "id", nil, &reply) != nil {
+		return false
+	}
+	now, had := rt.reachable(provide{id: id, addresses: reply.Addresses}), rt.gained
+	rt.gained = now
+	return !isBare(now) && slices.ContainsFunc(now, func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(had, a.Equal) })
 }

@@ -170,3 +170,24 @@ func TestARelayAtTheHomesAddressIsNotPublishedInAVPN(t *testing.T) {
 		})
 	}
 }
+
+func TestAKuboThatHasCalledWithoutALinkIsAskedOnceWhenItHasOne(t *testing.T) {
+	const loopback, lan = `"/ip4/127.0.0.1/tcp/1"`, `"/ip4/192.168.1.2/tcp/1"`
+	var named atomic.Value
+	var asked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "reprovide"))
+		fmt.Fprintf(w, `{"ID": %q, "Addresses": [%s]}`, kubo, named.Load())
+	}))
+	defer server.Close()
+	named.Store(loopback)
+	rt := newRouter(t, &fakeNode{})
+	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], loopback))
+	for look, has := range []string{loopback, loopback + "," + lan, lan + "," + loopback} {
+		named.Store(has)
+		if rt.tendAddresses(t.Context(), false); asked.Swap(false) != (look == 1) {
+			t.Errorf("at look %d, Kubo has been asked: %t", look, look != 1)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/lanternway/lanternway"
@@ -74,6 +75,8 @@ type Router struct {
 	rounds      rounds
 	// published counts the records that calls have waited for, and that readers get.
 	published atomic.Int64
+	// gained is for hasGainedAddresses alone.
+	gained []multiaddr.Multiaddr
 }
 
 // New returns a router that looks up through node, and publishes through its leases what gate admits.
