@@ -236,7 +236,8 @@ func (r *Row) Sleep(d time.Duration) (changed bool) {
 	return changed
 }
 
-// Shift returns r with the ends of those leases moved that were last asked for at or after a time, in Unix milliseconds.
+// Shift returns r with the ends of those leases moved that were last asked for at or after a time.
+// That is in Unix milliseconds.
 func (r *Row) Shift(d time.Duration, askedFrom int64) Row {
 	shifted := *r
 	shifted.Words = slices.Clone(r.Words)

@@ -76,8 +76,11 @@ func (m *Monitor) pioneer(f *family) {
 		return
 	}
 	member, silent := other.open, !working[f.ip] && working[other.ip]
-	if f.public.IsValid() && silent && m.rare(f) && (!m.local.Has(f.public) || f.open && !f.proven && !member || m.isApart(f, f.public)) {
-		m.giveUp(f)
+	if f.public.IsValid() && silent && m.rare(f) {
+		groundless := f.open && !f.proven && !member
+		if !m.local.Has(f.public) || groundless || m.isApart(f, f.public) {
+			m.giveUp(f)
+		}
 	}
 	if f.public.IsValid() || !member || !m.rare(f) {
 		f.beside = time.Time{}
@@ -113,7 +116,7 @@ func (m *Monitor) leadsOutBeside(f *family, own netip.AddrPort) bool {
 		f.beside = m.env.Now()
 	}
 	other := &m.families[f.ip.Other()]
-	return m.SharesLink == nil || other.answered.After(f.beside) && other.doubted.IsZero()
+	return m.SharesLink == nil || (other.answered.After(f.beside) && other.doubted.IsZero())
 }
 
 // rare reports whether too few members have an IP version for their silence in it to say anything.

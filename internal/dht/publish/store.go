@@ -22,7 +22,8 @@ func (p *Publisher) write(e *entry) {
 }
 
 func (p *Publisher) onDisk(e *entry) disk.Entry {
-	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: p.rowForDisk(p.signAgain(e)).Encode(e.attacked)}
+	row := p.rowForDisk(p.signAgain(e))
+	return disk.Entry{Shelf: disk.Owned, Key: string(e.key.Append(nil)), Value: row.Encode(e.attacked)}
 }
 
 // InPieces returns a function that gives what p has on disk, a few entries at each call and then none. p may change

@@ -180,7 +180,8 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 		return wasInVPN
 	}
 	isInVPN = rt.gate.IsInVPN()
-	if rt.areOutdated(id, rt.lastOf(id).Addresses) || (isInVPN && !wasInVPN) || rt.hasGainedAddresses(ctx, k, id) {
+	hasEntered := isInVPN && !wasInVPN
+	if rt.areOutdated(id, rt.lastOf(id).Addresses) || hasEntered || rt.hasGainedAddresses(ctx, k, id) {
 		if !k.isRunning(ctx) {
 			return wasInVPN
 		}
@@ -202,5 +203,6 @@ func (rt *Router) hasGainedAddresses(ctx context.Context, k Kubo, id PeerID) boo
 	}
 	now, had := rt.reachable(provide{id: id, addresses: reply.Addresses}), rt.gained
 	rt.gained = now
-	return !isBare(now) && slices.ContainsFunc(now, func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(had, a.Equal) })
+	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(had, a.Equal) }
+	return !isBare(now) && slices.ContainsFunc(now, isNew)
 }

@@ -75,7 +75,9 @@ type Result struct {
 // call replaces or takes off.
 //
 // expect is given the names of the public torrents before any of them can announce.
-func Attach(ctx context.Context, c Client, announceURL string, aliases []string, expect func(map[lanternway.Key]string)) (r Result, err error) {
+func Attach(
+	ctx context.Context, c Client, announceURL string, aliases []string, expect func(map[lanternway.Key]string),
+) (r Result, err error) {
 	all, err := r.begin(ctx, c)
 	if err != nil {
 		return r, err
