@@ -146,8 +146,10 @@ func NewPublisher(n Needs) *Publisher {
 	p.timer.Fire = p.work
 	p.districts.contacted = recent.New[netip.AddrPort, time.Time](entriesKept)
 	p.auditor.start(p)
-	p.env.OnClockChange(p.confirmSteps)
-	p.env.OnClockChange(p.Resume)
+	p.env.OnClockChange(func() {
+		p.confirmSteps()
+		p.Resume()
+	})
 	return p
 }
 

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the clients, on real processes.
 
-**How it showed.** The VPN carried IPv4, forwarded the node's port and shut off IPv6. Within seconds every member was given the home's IPv6 address, and Transmission was withheld as `half-covered`.
+**How it showed.** The VPN carried IPv4, forwarded the node's port and shut off IPv6. Within seconds every member was given the home's IPv6 address, and Transmission was withheld as `half-covered`. A node that entered such a VPN also kept that address, if only one other member had IPv6.
 
 **Cause.** Where under 8 members have an IP version, `pioneer` announces the machine's own address in it without proof. It took that of any interface.
 
