@@ -66,6 +66,12 @@ func (s *Server) clean() {
 
 func (v *vault) mustMove(st *stub) bool { return st.at == inLog || v.address(st.at) < v.moves.before }
 
+// holdsUpMoves reports whether the moves that are on their way cannot end without the copy at a place.
+func (v *vault) holdsUpMoves(place wire.Place) bool {
+	st := v.stubs.find(place)
+	return v.moves.running && st != nil && v.mustMove(st)
+}
+
 // due returns the points of the copies that must move, in the order in which they lie on disk.
 func (v *vault) due() (points []keyspace.Point) {
 	type entry struct {

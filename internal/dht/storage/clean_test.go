@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
+// No other holder gives it the copy.
 func TestTheVaultStaysShortThoughItHasABadSector(t *testing.T) {
 	p, bad := library(100, 1), fresh(5, 0)
 	bad.owner = bad.Record.Version().Owner

@@ -8,7 +8,7 @@ import (
 )
 
 // A copy that cannot be read is given up only for the same version or a newer one. So a bad sector is mended by its
-// owners' renewals, and a disk that was only away has lost nothing.
+// owners' renewals or other holders' copies, and a disk that was only away has lost nothing.
 
 // replaceUnread puts spares in the place of the copies that a reading lacks, where that makes their keys whole. It
 // returns the error for each other key that has such a copy.
@@ -26,6 +26,9 @@ func (s *Server) replaceUnread(r *read, reading disk.Reading) map[keyspace.Point
 		points := []keyspace.Point{r.places[i].Point}
 		failures[points[0]] = reading.Err
 		s.journal.ReadFailed(reading.Err, func(done func(error)) { s.With(points, done) })
+		if s.Refetch != nil && s.vault.holdsUpMoves(r.places[i]) {
+			s.Refetch(r.places[i])
+		}
 	}
 	for _, c := range spares {
 		if failures[c.Point] == nil {
@@ -34,6 +37,11 @@ func (s *Server) replaceUnread(r *read, reading disk.Reading) map[keyspace.Point
 		}
 	}
 	return failures
+}
+
+// Mend has one of some copies take the place of that at a point, if that still cannot be read.
+func (s *Server) Mend(point keyspace.Point, copies []wire.Store) {
+	s.withSpares([]keyspace.Point{point}, copies, func(error) {}) // The next sweep tries again.
 }
 
 // spareFor returns a copy that a waiting request has brought, and that is as new as the one at a place.
