@@ -9,6 +9,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 ## Keeping records
 
 - [A founder that was restored from its first day's backup said "not found"](holders/x-first-day-backup.md)
+- [Eight new members end the doubt of a founder without its store (open)](holders/x-eight-new-members.md)
+- [One liar ends the doubt about a paused holder's edits (open)](holders/x-liar-ends-doubt.md)
 - [A sole holder's records are denied just after it returns (open)](holders/x-lapsed-holder-returns.md)
 - [A restart made a full holder vouch for keys that it had declined](holders/x-restart-forgets-declined.md)
 - [A newcomer's record ended a founder's doubt about its lost store](holders/x-newcomers-record-ends-store-lost.md)
@@ -353,6 +355,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A disk that stalled for 15 s ended watches for good](disks/x-stalled-disk-ends-watch.md)
 - [A renewal during a read error dropped displaced versions](disks/x-renewal-drops-displaced.md)
 - [An old link undid a raise in a `network.toml` that could not be read](disks/x-unread-network-file.md)
+- [A bad sector kept every file of `held` (partly fixed)](disks/x-bad-sector-pins-vault.md)
 - [U7: one bad sector in `held` blocked updates and copying, and stops the next start](disks/u7-bad-sector-in-held.md)
 - [Names that could not be read for a moment were trimmed away](disks/x-names-trimmed-after-read-error.md)
 - [A salvage that lost one floor gave up all of an owner's archived marks](disks/x-salvage-loses-floor.md)
