@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // By their clocks all others have lapsed, and the record has run out. So they seem to be the whole network.
@@ -119,5 +118,7 @@ func TestARenewedRecordIsNotDeniedBetweenTheRenewalsOfASlowOwner(t *testing.T) {
 		denied = denied || errors.Is(w.nodes[0].find(in.Key).Err, ErrNotFound)
 		w.run(10 * time.Second)
 	}
-	knownbug.Shows(t, "Q2", denied, "the record was not found")
+	if denied {
+		t.Error("the record was not found")
+	}
 }

@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -34,5 +35,24 @@ func TestAnOfferForOnceHasItsLifetimeThoughItsOwnersClockIsSlow(t *testing.T) {
 				s.settles(time.Minute)
 			})
 		}
+	}
+}
+
+func TestAShortOfferIsRenewedInTimeThoughItsOwnersClockIsSlow(t *testing.T) {
+	s, in := slowOwner(t)
+	first := s.owner.save(in)
+	versions := map[uint64]bool{}
+	for i := range 60 {
+		if got := s.reader.ports(in.Key); !slices.Equal(got, []byte{2}) {
+			t.Fatalf("after %v readers get %v", s.now.Sub(first.Issued()), got)
+		}
+		if i == 30 {
+			s.owner.restartOn(s.owner.saved)
+		}
+		versions[s.owner.publisher.Latest(in.Key).Seq()] = true
+		s.run(20 * time.Second)
+	}
+	if len(versions) > 12 {
+		t.Errorf("it took %d versions for four lifetimes", len(versions))
 	}
 }

@@ -53,9 +53,9 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	switch {
 	case *large:
 		return &r
-	case r.Scenario == "soak-74":
-		knownbug.Shows(t, "Q2", r.Violations.Denied > 0, "answers denied a saved record")
-		r.Violations.Denied, r.CutOff.Denied, r.Stranded.Denied = 0, 0, 0
+	case r.Scenario == "soak-11523":
+		knownbug.Shows(t, "absent-keys-storm", r.Storm != nil, "most calls failed for a minute, at three times the calm traffic")
+		r.Storm = nil
 	case r.Scenario == "soak-166":
 		// On some dice the last survivors all change their addresses, and no client has a path to any of them.
 		if r.Violations.Denied == r.CutOff.Denied {

@@ -116,7 +116,7 @@ func (r *Row) OnlyRepeats(s Setting) bool {
 	if r.LastWriter() == record.Everyone {
 		return r.Version.Withdrawn()
 	}
-	lasts := renewed && r.Version.Live(s.Now.Add(offer.Lifetime/2))
+	lasts := renewed && r.Version.Live(s.EndOf(offer.Lifetime/2))
 	return lasts && r.LastWriter() == record.User && sameAddresses(s.IPs.FillAll(r.Claims(s)), r.Version.Addresses())
 }
 
@@ -167,6 +167,7 @@ func (r *Row) Lifetime(s Setting) (lifetime time.Duration) {
 
 // renewal returns when to renew the version: when a hand that goes round the key space, six times in a lifetime,
 // passes its key nearest to the middle of its life. So neighbours fall due together.
+// That life is by the readers' clocks.
 func (r *Row) renewal(s Setting, phase float64) (at time.Time, renews bool) {
 	lifetime := r.Lifetime(s)
 	if lifetime == 0 || r.Version.Withdrawn() {
@@ -174,7 +175,7 @@ func (r *Row) renewal(s Setting, phase float64) (at time.Time, renews bool) {
 	}
 	lap := lifetime / 6
 	offset := time.Duration(phase * float64(lap))
-	at = r.Version.Expires().Add(-lifetime/2 + lap/2 - offset).Truncate(lap).Add(offset)
+	at = r.Version.Expires().Add(-lifetime/2 + lap/2 - offset).Truncate(lap).Add(offset - s.Behind())
 	// A lease that has been carried is renewed as if its program had asked, since the node may be off at the next turn.
 	for _, o := range r.Offers(s) {
 		asked := time.UnixMilli(o.Until).Add(-o.Lifetime)
@@ -193,8 +194,12 @@ func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 	d := record.Draft{Seq: r.nextSeq(s), Issued: issued, Expires: s.Now, Claims: r.Claims(s), IPs: s.IPs}
 	d.Withdrawn = len(s.IPs.FillAll(d.Claims)) == 0
 	for _, c := range d.Claims {
+		end := c.Until
+		if c.Lifetime > 0 {
+			end = latest(end, s.EndOf(c.Lifetime))
+		}
 		if !d.Withdrawn {
-			d.Expires = latest(d.Expires, s.Now.Add(c.Lifetime), c.Until)
+			d.Expires = latest(d.Expires, end)
 		}
 	}
 	// A backup may have an offer that the user has replaced or ended. Holders can say so only while they keep this.

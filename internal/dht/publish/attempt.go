@@ -186,7 +186,7 @@ func (a *attempt) stale() bool {
 		return false
 	}
 	s := a.p.settingFor(a.entry)
-	return !a.record.Live(s.Now) || (s.IPs != record.IPs{} && !a.record.IsAt(s.IPs))
+	return !a.record.Live(s.EndOf(0)) || (s.IPs != record.IPs{} && !a.record.IsAt(s.IPs))
 }
 
 // recall notes a version that a holder says we signed, and reports whether we did.

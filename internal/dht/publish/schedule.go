@@ -79,7 +79,7 @@ func (e *entry) nextTurn(s ledger.Setting) (at time.Time, wanted bool) {
 		if lifetime == 0 || !e.current.signed || e.current.record != e.Version {
 			return at, false
 		}
-		return e.Version.Expires().Add(-lifetime / 3), true
+		return e.Version.Expires().Add(-lifetime/3 - s.Behind()), true
 	case e.task != ledger.Nothing:
 		return e.retry, true
 	}
