@@ -194,6 +194,7 @@ func readLine(r *bufio.Reader) (string, error) {
 }
 
 func (t *table) entriesIn(line string, isPath func(string) bool) (entries []Entry) {
+	line = strings.TrimPrefix(line, "\ufeff") // Each of several joined files may begin with a byte-order mark.
 	trimmed := strings.TrimSpace(line)
 	for _, path := range []string{line, trimmed, usertext.Unwrap(line)} {
 		// An empty comment of two slashes is also a name for the root folder.

@@ -17,7 +17,12 @@ func TestAPrivateMarkIsNotLostToTheFormOfItsList(t *testing.T) {
 		"hash,name,private\n,Keys,no\nAAA,a,no\nBBB,b,yes":                       {"error", "public", "private"},
 		"hash,name,private\nAAA,a,no\nhash,private,name\nBBB,yes,":               {"public", "private"},
 		"hash,private\nAAA,no\nhash,private\nBBB,yes":                            {"public", "private"},
-		"hash,private\nAAA,yes\nhash,name\nBBB,b":                                {"private", "public"},
+		"hash,name,private\nAAA,a,yes\nhash,name\nBBB,b":                         {"private", "public"},
+		"hash,name,private\nAAA,a,no\nhash,name,Private torrent\nBBB,b,yes":      {"public", "private"},
+		"hash,name,private\nAAA,a,no\nmagnet,Title,no\nBBB,b,yes":                {"public", "private"},
+		"hash,name,private\nAAA,a,no\nKeys\nBBB,b,yes":                           {"public", "private"},
+		"name\thash\tprivate\nKeys\t\t\na\tAAA\tno\nb\tBBB\tyes":                 {"public", "private"},
+		"\ufeffhash,name,private\nAAA,a,no\n\ufeffhash,private,name\nBBB,yes,":   {"public", "private"},
 		"hash,name,private\nmagnet,a,no\nBBB,b,yes":                              {"error", "private"},
 		"**Name**  **Hash**  **Private**\na  AAA  **no**\nb  BBB  yes":           {"public", "private"},
 	} {

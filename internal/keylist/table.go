@@ -102,7 +102,9 @@ func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 			return contents, err
 		}
 		if areHeadings(cells, delimiter) && !t.lacksKey(cells, delimiter) {
-			t.headings, t.delimiter, t.private = cells, delimiter, privateColumn{}
+			// The line may be a damaged row, so the earlier column of marks stays unless it names another.
+			t.headings, t.delimiter = cells, delimiter
+			t.private.takeHeadings(raw)
 			return nil, nil
 		}
 	}

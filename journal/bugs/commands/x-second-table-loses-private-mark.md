@@ -8,6 +8,10 @@
 
 **Fix.** A line begins a new table if it has a key's heading in the key's column, another known heading, and nothing like a key. Emphasis is taken off with any delimiter.
 
+A model that tested that fix found that new headings without a known column of marks ended the earlier one, also where they were a damaged row, and that a byte-order mark hid the headings of a joined file. So the earlier column now stays until headings name another, and such a mark is passed over at the start of any line.
+
+**Cost.** A second table without marks has its rows refused as private if it has other text in that column.
+
 **Test.** `TestAPrivateMarkIsNotLostToTheFormOfItsList`.
 
 **Left.** A second table with its keys in another column is refused row by row.
