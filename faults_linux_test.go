@@ -33,11 +33,14 @@ func child(t *testing.T, dir string) *exec.Cmd {
 func TestKilledNodeKeepsAllThatItConfirmed(t *testing.T) {
 	if childDir != "" {
 		n := start(t, Config{Dir: childDir})
-		for i := 0; ; i++ {
+		for i, short := 0, 0; ; i++ {
 			key := keyNamed(os.Getpid(), i)
 			_, err := n.Provide(t.Context(), key, Offer{})
-			if errors.Is(err, ErrFewHolders) {
-				continue // Some disk has stalled for 2 s. The call confirms nothing, so it is not counted.
+			// Some disk may stall for 2 s. Such a call is not counted as saved, but its key must be kept too.
+			if errors.Is(err, ErrFewHolders) && short < 3 {
+				short++
+				fmt.Print(key, " ")
+				continue
 			}
 			check(t, err)
 			fmt.Println(key)
@@ -68,7 +71,7 @@ func TestKilledNodeKeepsAllThatItConfirmed(t *testing.T) {
 
 		n := start(t, Config{Dir: dir})
 		published := n.Published()
-		for _, key := range provided {
+		for _, key := range strings.Fields(strings.Join(provided, " ")) {
 			if !slices.ContainsFunc(published, func(p Publication) bool { return p.Key.String() == key }) {
 				t.Errorf("the node forgot that it provides %s", key)
 			}
