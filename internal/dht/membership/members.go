@@ -77,6 +77,8 @@ type Members struct {
 	families *rpc.Families
 	shape    Shape
 	size     float64
+	// told is a larger size that the list has yet to bear out, or 0. See suppose.
+	told float64
 	// trimmed says that the zone's list has only the part around the peer. See Trim.
 	trimmed bool
 	// lapsedSize estimates how many members of the network had lately lapsed at the last sweep.
@@ -344,6 +346,9 @@ func (m *Members) putEntry(e Entry) {
 	m.Zone.put(e)
 	if !listed && m.complete {
 		m.juniors[0].put(e)
+	}
+	if m.told > 0 {
+		m.suppose(m.told)
 	}
 	// A size that lags by a quarter would make every other home look dense.
 	if m.complete && m.Zone.Len() > m.counted+m.counted/32 {

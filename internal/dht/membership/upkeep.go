@@ -9,10 +9,19 @@ import (
 )
 
 // suppose takes others' word for the network's size, for as long as we cannot count.
+// A lie could leave a peer a zone without its neighbours, whose list is soon complete. So one that has
+// a size keeps it until it lists two homes' worth of the narrower zone. Any honest seed can show it those.
 func (m *Members) suppose(size float64) {
-	if !m.complete {
-		m.resize(size)
+	m.told = 0
+	if m.complete {
+		return
 	}
+	bits := m.shape.resized(size).ZoneBits
+	if m.size > 0 && bits > m.shape.ZoneBits && evenCount(&m.Zone.Roster, m.env.Self.Position.Subtree(bits)) < 2*HomeSize {
+		m.told = size
+		return
+	}
+	m.resize(size)
 }
 
 // passed notes that gossip has been through all of l once more.
@@ -25,7 +34,7 @@ func (m *Members) passed(l *List) {
 	l.passes, l.passedLen = min(l.passes+1, FullPasses), l.Len()
 	// A few passes may all have been with liars. That shows if the list is far shorter than others say.
 	if l == &m.Zone && (l.passes >= completePasses && m.plausible() || l.passes == FullPasses) {
-		m.known, m.complete = l.within, true
+		m.known, m.complete, m.told = l.within, true, 0
 	}
 	m.recount()
 }
