@@ -264,6 +264,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A new link or network file took away the founder's DNS name](membership/x-raise-drops-dns-name.md)
 - [A member that took up a raise on an empty disk stayed listed without its stamp](membership/x-raise-on-empty-disk.md)
 - [A founder that started while it was cut off passed its health check](membership/x-restarted-founder-healthy.md)
+- [A restarted member believed the liars' size, and served without catching up](membership/x-restarted-member-believes-size.md)
 - [A member stayed a client after its router had restarted](membership/x-router-restarts.md)
 - [A quarter of the members could vote a peer to a false address, and hold up its publishes](membership/x-saved-up-votes.md)
 - [Two founders who had lost their stores formed an island](membership/x-two-founders.md)
@@ -408,6 +409,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Kubo's provide removed an address of that Kubo which the user had published for once](leases/x-kubo-takes-users-address.md)
 - [A Kubo in a home with IPv6 was not published in IPv4](leases/x-kubo-with-ipv6-loses-ipv4.md)
 - [With no fault, 40% of a Kubo's 900 pins were never published](leases/x-kubos-round-never-completes.md)
+- [A clock that was put right after the start published a client that had left (partly fixed)](leases/x-late-clock-revives-lease.md)
 - [A node that could not write `leases.jsonl` passed its health check](leases/x-leases-file-unseen.md)
 - [After a restart at a new address, torrents held back Kubo's records and renewals](leases/x-leases-hold-back-library.md)
 - [A later seeder was missed when the router mapped qBittorrent's port to another](leases/x-mapped-port-misses-seeder.md)
