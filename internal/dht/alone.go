@@ -1,10 +1,13 @@
 package dht
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A store that remembers no other member may be a backup from before they came. They find its peer again only where
@@ -13,31 +16,51 @@ import (
 // aloneAtKey is where those are, on the shelf disk.Peers.
 const aloneAtKey = "alone-at"
 
-// aloneAtEntry has no value if the peer knows others, or its machine has no address.
+// aloneAtEntry has no value if the peer knows others, or has had no address.
 func (p *Peer) aloneAtEntry() Entry {
 	e := Entry{Shelf: disk.Peers, Key: aloneAtKey}
-	if p.roll.book.KnowsOthers() {
-		return e
+	if !p.roll.book.KnowsOthers() {
+		e.Value = cmp.Or(p.wasAloneAt, strings.Join(p.machineAddrs(), " "))
 	}
-	var addrs []string
+	return e
+}
+
+func (p *Peer) machineAddrs() (addrs []string) {
 	for _, local := range p.nat.Machine() {
 		if local.Addr().IsGlobalUnicast() {
 			addrs = append(addrs, local.Addr().String())
 		}
 	}
-	e.Value = strings.Join(addrs, " ")
-	return e
+	return addrs
 }
 
-func (p *Peer) saveAloneAt() {
-	if e := p.aloneAtEntry(); e.Value != "" && p.journal.Err() == nil {
-		p.journal.Write(e)
+// restoreAloneAt takes the addresses on the disk. A store with another's live record is that of a community in use,
+// whose other peers are behind routers. Those can never end a doubt, so such a store is trusted.
+func (p *Peer) restoreAloneAt(saved string) {
+	if saved != "" && !p.roll.book.KnowsOthers() && !p.holdsForOthers() {
+		p.wasAloneAt = saved
 	}
 }
 
-// movedAlone reports whether the peer knows no others, and has none of the addresses that its disk has.
-func (p *Peer) movedAlone(saved string) bool {
-	was, is := strings.Fields(saved), strings.Fields(p.aloneAtEntry().Value)
-	kept := slices.ContainsFunc(is, func(addr string) bool { return slices.Contains(was, addr) })
-	return len(was) > 0 && len(is) > 0 && !kept
+func (p *Peer) holdsForOthers() bool {
+	self := record.TagOf(p.env.Self.Key)
+	for b := range p.server.Briefs(wire.Everything) {
+		if b.Place().Owner != self && b.Live(p.env.Now()) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteAloneAt compares the machine's first addresses with the disk's, and replaces those after noting any doubt.
+func (p *Peer) noteAloneAt() {
+	if is := p.machineAddrs(); p.wasAloneAt != "" && len(is) > 0 {
+		was := strings.Fields(p.wasAloneAt)
+		kept := slices.ContainsFunc(is, func(addr string) bool { return slices.Contains(was, addr) })
+		p.wasAloneAt = ""
+		p.repairer.Placed(!kept && !p.roll.book.KnowsOthers())
+	}
+	if e := p.aloneAtEntry(); e.Value != "" && p.journal.Err() == nil {
+		p.journal.Write(e)
+	}
 }

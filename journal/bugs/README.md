@@ -8,6 +8,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 ## Keeping records
 
+- [A founder whose friends were behind routers timed out at a new address](holders/x-moved-founder-of-homes.md)
+- [A restored founder that started before its network said "not found"](holders/x-restored-before-network.md)
 - [A founder that was restored from its first day's backup said "not found"](holders/x-first-day-backup.md)
 - [Eight new members end the doubt of a founder without its store (open)](holders/x-eight-new-members.md)
 - [One liar ends the doubt about a paused holder's edits (open)](holders/x-liar-ends-doubt.md)

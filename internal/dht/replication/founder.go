@@ -22,6 +22,15 @@ func (r *Repairer) Founded() {
 	}
 }
 
+// Placed says that a secluded peer has its first address. If it has moved, it counts as having no store.
+func (r *Repairer) Placed(moved bool) {
+	r.placed = r.env.Now()
+	if moved {
+		r.Bare, r.catchUp.rooted = true, false
+		r.Founded()
+	}
+}
+
 // notePioneers takes a peer's first round. If one whom it has joined through is as new, they found a network together.
 func (r *Repairer) notePioneers(this *round) {
 	r.pioneer = r.pioneer || slices.ContainsFunc(this.neighbours, func(a *attempt) bool {

@@ -34,7 +34,9 @@ func (r *Repairer) unsure(point keyspace.Point) bool {
 
 // AwaitsCommunity reports whether the peer may have one that has yet to find it. A quicker newcomer shows nothing.
 func (r *Repairer) AwaitsCommunity() bool {
-	return r.Lost() || (r.Secluded && r.env.Since(r.catchUp.started) < foundingTime)
+	justBack := r.env.Since(r.catchUp.started) < foundingTime ||
+		(!r.placed.IsZero() && r.env.Since(r.placed) < foundingTime)
+	return r.Lost() || (r.Secluded && justBack)
 }
 
 // merging reports whether the network has doubled since the last round. It may be two that have merged, and then most neighbours have news.
