@@ -54,7 +54,9 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	case *large:
 		return &r
 	case r.Scenario == "soak-11523":
-		knownbug.Shows(t, "absent-keys-storm", r.Storm != nil, "most calls failed for a minute, at three times the calm traffic")
+		ofLookups := r.Storm != nil && r.Storm.Whose == "honest peers" && r.Storm.Purpose == "lookup"
+		knownbug.Shows(t, "absent-keys-storm", ofLookups && r.Storm.At > 500,
+			"most calls failed for a minute near the end, at three times the calm traffic")
 		r.Storm = nil
 	case r.Scenario == "soak-166":
 		// On some dice the last survivors all change their addresses, and no client has a path to any of them.
