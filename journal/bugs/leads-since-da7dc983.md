@@ -139,3 +139,30 @@ A node whose wall clock is moved ahead by `step` refuses lookups as "too busy" f
 - Offers for once, expired offers and withdrawals are right after a start under another identity (identities.py).
 - A watch outlasts a stalled disk. A config file with a list for one value, and a network file that cannot be read, are refused with a clear message.
 - Three checked histories of 26 nodes at 690b25d8, with pauses, a restart of all and moves, broke only the rule `prolonged`, and the cases shown were by up to 1 s. Their clocks were up to 5 s off, and that rule allows 4. da7dc983 breaks it too.
+
+## Leads about the gateways' fixes at 10703912
+
+**Seen on real processes**
+
+- An owner whose clock is 8 minutes slow still takes its offers for once for live after they have run out for readers. After a move it published 50 of them again, and 26 counted as unsaved 30 s later. None did after a minute. Among 5 members all stayed listed as unsaved (one run each).
+- A member whose VPN came up under it was still a client after two minutes, though the VPN forwarded its port. So was one that restarted inside it. The harness's NAT may be the cause.
+
+**Read from the code, and not run**
+
+- `mayBeFull` holds for any named key. That includes a paused torrent, and one that was named by `provide` and withdrawn, which the recorded cost does not say.
+- `hasGainedAddresses` notes the addresses before Kubo has been asked, so one failed request is not repeated.
+- A lease with a circuit from before c0160844 does not show that it may name the home. For a Kubo that is not attached, it may stay published in a VPN until the next round.
+- A lone founder that remembers its home's address and restarts in a VPN may put that address in a link, since `mayHaveMoved` ignores private addresses.
+- `pioneer` tries only one of the machine's addresses. With two interfaces on one LAN, that may be the one by which IPv4 does not go out.
+
+**Tried without a find**
+
+- Five owners with clocks from 560 s slow to 240 s fast renewed offers of 30 s to 48 hours for three minutes, across a restart with other clocks. No lookup missed (`slow-clock-renewals.py`).
+- With a bad sector on a loop device, the oldest file of `held` was freed in 2 of 2 runs, and the one run that checked found the sector's records on disk after a kill. At da7dc983 the file was still there 80 s after the last update, and `/healthz` was 503 (`bad-sector-frees-vault.py`).
+- A relay that the node had drawn stayed published in a VPN, and the file could be fetched. The user's own relay was withheld within about a second of the VPN's start, and stayed out through a restart and a drop, whether Kubo was attached or not.
+- A full torrent in qBittorrent was published after `attach`.
+- VPNs that are routed as by OpenVPN or `wg-quick` gave away neither the home's IPv6 address nor its mapped one.
+
+**Not tried**
+
+The changes to `libp2prouter` and to the order of PPP links were only read.
