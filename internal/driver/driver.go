@@ -121,7 +121,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
 		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
-		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: cfg.SharesLink,
+		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: d.throughRouter(cfg.SharesLink),
 	}
 	for _, c := range named {
 		if !slices.Contains(core.Named, c.Key) {

@@ -41,6 +41,20 @@ func (d *Driver) local(machine []netip.AddrPort) []netip.AddrPort {
 	return local
 }
 
+// throughRouter has sharesLink judge the router's address, which is on no interface, by the one that it forwards to.
+// Only the core may call the result, since that holds the lock.
+func (d *Driver) throughRouter(sharesLink func(own, public netip.Addr) bool) func(own, public netip.Addr) bool {
+	if sharesLink == nil {
+		return nil
+	}
+	return func(own, public netip.Addr) bool {
+		if own == d.mapping.External.Addr() {
+			own = d.mapping.Internal
+		}
+		return sharesLink(own, public)
+	}
+}
+
 // watch follows the machine from one address to the next until ctx ends.
 func (d *Driver) watch(ctx context.Context, lan mdns.Config) {
 	moved, leave := func() {}, func() {}

@@ -42,6 +42,8 @@ type Mapping struct {
 	Protocol string
 	// External is the address that the router says it forwards.
 	External netip.AddrPort
+	// Internal is the machine's address that it forwards to.
+	Internal netip.Addr
 	Err      error
 }
 
@@ -161,7 +163,7 @@ func (m *Mapper) ensure(ctx context.Context) (Mapping, time.Duration) {
 		if err == nil {
 			m.holder = r
 			m.routers[0], m.routers[i] = r, m.routers[0]
-			return Mapping{Protocol: r.String(), External: g.external}, g.lifetime
+			return Mapping{Protocol: r.String(), External: g.external, Internal: m.via.self}, g.lifetime
 		}
 		if ctx.Err() != nil {
 			return Mapping{Err: err}, 0

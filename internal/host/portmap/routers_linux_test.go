@@ -254,7 +254,8 @@ func TestARouterThatSpeaksOnlyPCPMapsThePort(t *testing.T) {
 			m := mapperFor(fake(t, pcpPort, p.answer))
 			for range 2 {
 				got, lifetime := m.ensure(t.Context())
-				if got != (Mapping{Protocol: "PCP", External: netip.MustParseAddrPort("198.18.0.1:7501")}) {
+				outside, inside := netip.MustParseAddrPort("198.18.0.1:7501"), netip.MustParseAddr("127.0.0.1")
+				if got != (Mapping{Protocol: "PCP", External: outside, Internal: inside}) {
 					t.Fatalf("got %+v", got)
 				}
 				if wait := renewAfter(lifetime); wait != 10*time.Second {
