@@ -69,6 +69,7 @@ func TestNoLeaks(t *testing.T) {
 		"a namespace and a forwarder":   clientsInANamespace,
 		"drops: 100 torrents":           libraryThroughADrop,
 		"a VPN without an interface":    vpnWithoutAnInterface,
+		"a VPN without reserved ranges": vpnWithoutReservedRanges,
 		"WireGuard's rules":             wireGuardsRules,
 		"qBittorrent in a VPN":          qBittorrentAlone,
 		"every door checks the way out": waysOut,
@@ -497,6 +498,18 @@ func vpnWithoutAnInterface(h *vpnHome) {
 	h.dig("eth1")
 	h.Run("sh", "-ec", `ip address add 10.8.0.9/32 dev eth1
 		ip route add default via 10.8.0.1 src 10.8.0.9 table 220; ip rule add table 220`)
+	h.startNode()
+	key := h.startAria2()
+	h.expectAt(h.exit, key)
+	h.drop()
+	h.own.expectFound(h.Node)
+	h.expectWithheld("left-vpn", key)
+}
+
+// vpnWithoutReservedRanges leaves the range for documents to the home's router.
+func vpnWithoutReservedRanges(h *vpnHome) {
+	h.Run("ip", "route", "add", "192.0.2.0/24", "via", "192.168.1.1")
+	h.connect()
 	h.startNode()
 	key := h.startAria2()
 	h.expectAt(h.exit, key)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/host/udp"
 )
 
 // A footing is how the node reaches the internet at one moment.
@@ -38,14 +39,6 @@ type exit struct {
 	own, confirmed bool
 }
 
-// anywhere returns an address on the internet, for looking up routes. Nothing is ever sent there.
-func anywhere(like netip.Addr) netip.Addr {
-	if like.Is6() {
-		return netip.MustParseAddr("2001:db8::1")
-	}
-	return netip.MustParseAddr("192.0.2.1")
-}
-
 func footingOf(sys system, listen netip.Addr, device string, public []lanternway.PublicAddress) footing {
 	f := footing{links: sys.links(), rules: sys.rules(), receivers: sync.OnceValue(sys.receivers)}
 	if len(public) == 0 {
@@ -53,7 +46,7 @@ func footingOf(sys system, listen netip.Addr, device string, public []lanternway
 	}
 	for _, a := range public {
 		e := exit{public: a.IP, confirmed: a.Confirmed}
-		e.route = sys.route(f.links, packet{anywhere(a.IP), listen, uint32(os.Geteuid()), f.ownMark})
+		e.route = sys.route(f.links, packet{udp.Anywhere(a.IP), listen, uint32(os.Geteuid()), f.ownMark})
 		if device != "" && e.route.link != device {
 			e.route = route{link: f.links.named(device).name}
 		}
@@ -212,7 +205,7 @@ func (f footing) isHeldInTunnel(e exit, group []binding) bool {
 // mayLeaveOut reports whether a rule could be keeping s out of the node's tunnel, unseen.
 func (f footing) mayLeaveOut(e exit, s source, sys system, marksShow bool) bool {
 	return f.byPort || (!marksShow && slices.ContainsFunc(f.marks, func(m markMatch) bool {
-		way := sys.route(f.links, packet{to: anywhere(e.public), user: s.User, mark: m.mark})
+		way := sys.route(f.links, packet{to: udp.Anywhere(e.public), user: s.User, mark: m.mark})
 		return way.link != "" && way.link != e.route.link
 	}))
 }
@@ -229,7 +222,7 @@ func (f footing) doubtOfGroup(e exit, group []binding, s source, sys system) (fo
 		if f.links.having(b.IP) != "" {
 			from = b.IP
 		}
-		way := sys.route(f.links, packet{to: anywhere(e.public), from: from, user: s.User, mark: s.Mark})
+		way := sys.route(f.links, packet{to: udp.Anywhere(e.public), from: from, user: s.User, mark: s.Mark})
 		if way.link == e.route.link && (way.gateway == e.route.gateway || f.links.isTunnel(way.link)) {
 			return doubt{}
 		}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-netroute"
+
+	"github.com/lanternway/lanternway/internal/host/udp"
 )
 
 const (
@@ -229,6 +231,10 @@ func defaultRoute() (r route, err error) {
 	r.self, _ = netip.AddrFromSlice(self.To4())
 	r.gateway, _ = netip.AddrFromSlice(gateway.To4())
 	if err != nil || !r.self.IsPrivate() || !r.gateway.IsPrivate() {
+		return route{}, ErrNoRouter
+	}
+	// A VPN may leave out that reserved range. The gateway is then the home's, whose address is to stay hidden.
+	if _, out, _, err := table.Route(udp.Anywhere(r.self).AsSlice()); err == nil && !out.Equal(gateway) {
 		return route{}, ErrNoRouter
 	}
 	if link != nil && link.Flags&net.FlagMulticast != 0 {

@@ -7,6 +7,15 @@ import (
 	"slices"
 )
 
+// Anywhere returns an address on the internet in an IP version, for looking up routes. Nothing is ever sent there.
+// That in IPv4 is an ordinary one, since a VPN may leave out the reserved ranges.
+func Anywhere(like netip.Addr) netip.Addr {
+	if like.Is6() {
+		return netip.MustParseAddr("2001:db8::1")
+	}
+	return netip.MustParseAddr("192.0.43.1")
+}
+
 // SharesLink reports whether an address of this machine is on the interface that has a public one, or else on that by
 // which the machine goes out in the public one's IP version. It reports false if the system does not say.
 func SharesLink(own, public netip.Addr) bool {
@@ -42,10 +51,7 @@ func addressesBeside(own netip.Addr) []netip.Addr {
 // sourceFor returns the address from which the system would send to the internet in an IP version, or zero.
 // Nothing is sent.
 func sourceFor(like netip.Addr) netip.Addr {
-	anywhere := netip.MustParseAddrPort("192.0.2.1:9")
-	if like.Is6() {
-		anywhere = netip.MustParseAddrPort("[2001:db8::1]:9")
-	}
+	anywhere := netip.AddrPortFrom(Anywhere(like), 9)
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(anywhere))
 	if err != nil {
 		return netip.Addr{}
