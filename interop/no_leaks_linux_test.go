@@ -39,6 +39,7 @@ func TestNoLeaks(t *testing.T) {
 		"Kubo first calls after the drop": kuboFirstCallsAfterTheDrop,
 		"Kubo has a relay at home":        kuboHasARelayAtHome,
 		"a founder invites from a VPN":    founderInvites,
+		"a founder invites from IPsec":    founderInvitesFromIPsec,
 		"the VPN comes up under the node": vpnComesUp,
 		"--interface":                     nodeBoundToTheVPN,
 		"the node restarts outside":       nodeRestartsOutside,
@@ -299,7 +300,17 @@ func kuboHasARelayAtHome(h *vpnHome) {
 }
 
 // founderInvites has a VPN that carries only IPv4, and a node that nobody has seen yet.
-func founderInvites(h *vpnHome) {
+func founderInvites(h *vpnHome) { h.inviteAround(h.connect) }
+
+// founderInvitesFromIPsec has the VPN's address on the home's own interface.
+func founderInvitesFromIPsec(h *vpnHome) {
+	h.inviteAround(func() {
+		h.Run("sh", "-ec", `ip address add 10.9.0.2/32 dev eth0
+			ip route add default via 192.168.1.1 src 10.9.0.2 table 220; ip rule add table 220`)
+	})
+}
+
+func (h *vpnHome) inviteAround(connect func()) {
 	const home = "2001:db8:100::2"
 	h.Run("ip", "address", "add", home+"/64", "dev", "eth0", "nodad")
 	h.Run(h.internet.Program, "network", "new", "own", "--difficulty", "1")
@@ -309,7 +320,7 @@ func founderInvites(h *vpnHome) {
 		return strings.Contains(said, home)
 	}
 	timed(h.t, "the link has the machine's address", namesHome)
-	if h.connect(); namesHome() {
+	if connect(); namesHome() {
 		h.t.Error("it has in the VPN too")
 	}
 }

@@ -492,6 +492,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [The home address stayed published for a Kubo that had moved into a VPN](vpns-and-doors/x-refused-kubo-carried.md)
 - [A founder's first link named the IPv6 address that its VPN hid](vpns-and-doors/x-founders-link-in-a-vpn.md)
 - [A member in a VPN announced its home's IPv6 address](vpns-and-doors/x-pioneer-in-a-vpn.md)
+- [A member in a VPN by IPsec announced its home's IPv6 address](vpns-and-doors/x-pioneer-in-ipsec.md)
 - [A VPN that left out the reserved ranges was not seen](vpns-and-doors/x-vpn-without-reserved-ranges.md)
 - [A member behind a mapped port did not open IPv4 to a network that had only IPv6](vpns-and-doors/x-pioneer-behind-a-mapped-port.md)
 - [A relay at the home's address is published inside a VPN](vpns-and-doors/x-relay-at-home.md)

@@ -30,16 +30,27 @@ func IsBypassed(own netip.Addr) bool {
 	return source.IsValid() && len(neighbours) > 0 && !slices.Contains(neighbours, source)
 }
 
-// addressesBeside returns all of the interface that has own.
+// addressesBeside returns all of the interface that has own. A VPN by IPsec has no interface, and adds a private
+// address in no subnet beside the link's own in IPv4. That counts as being on an interface by itself.
 func addressesBeside(own netip.Addr) []netip.Addr {
 	interfaces, _ := net.Interfaces()
 	for _, in := range interfaces {
-		var ips []netip.Addr
+		var ips, virtual []netip.Addr
 		addrs, _ := in.Addrs()
 		for _, a := range addrs {
-			if prefix, err := netip.ParsePrefix(a.String()); err == nil {
-				ips = append(ips, prefix.Addr())
+			prefix, err := netip.ParsePrefix(a.String())
+			switch ip := prefix.Addr(); {
+			case err != nil:
+			case ip.Is4() && ip.IsPrivate() && prefix.IsSingleIP():
+				virtual = append(virtual, ip)
+			default:
+				ips = append(ips, ip)
 			}
+		}
+		if len(virtual) == 1 && !slices.ContainsFunc(ips, netip.Addr.Is4) {
+			ips = append(ips, virtual...)
+		} else if slices.Contains(virtual, own) {
+			return []netip.Addr{own}
 		}
 		if slices.Contains(ips, own) {
 			return ips

@@ -10,6 +10,6 @@
 
 **Cost.** A pioneer begins one poll later. A machine whose versions go out by different interfaces, as with a 6in4 tunnel, has an address in the rare one only while some member answers it there.
 
-**Not covered.** A VPN by IPsec that adds its address to the home's own interface looks like no VPN to this test. That was not run.
+**Not covered.** A VPN by IPsec that adds its address to the home's own interface looked like no VPN to this test. That was [fixed later](x-pioneer-in-ipsec.md).
 
 **Tests.** `TestAPioneerTellsOfNoAddressBesideTheWayByWhichItGoesOut` and `TestAPioneerTellsOfNoAddressWhileItsVPNIsDownBehindAKillSwitch` in `nat` failed before. So did the tester's script in its three forms, which now pass.
