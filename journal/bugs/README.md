@@ -385,6 +385,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A popular torrent in qBittorrent was refused as forged](leases/x-full-torrent-refused.md)
 - [A qBittorrent that starts without a link is withheld until its next announce](leases/x-announce-without-a-link.md)
 - [A Kubo that started without a link stayed published without an address](leases/x-kubo-starts-without-a-link.md)
+- [One `ipfs add` left the earlier files of a Kubo that started offline without an address](leases/x-one-add-hides-bare-records.md)
 - [A libp2p host was hidden or refused because of its own earlier runs](leases/x-host-behind-its-earlier-runs.md)
 - [Transmission sent only stops once one had been refused](leases/x-transmission-repeats-stops.md)
 - [Y4: a departed client's library stayed published while its node kept restarting](leases/y4-silence-began-anew.md)

@@ -190,11 +190,14 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 	return isInVPN
 }
 
-// hasGainedAddresses reports whether k was last published without an address, as when it had no link, and has one now.
+// hasGainedAddresses reports whether k has been published without an address, as when it had no link, and has one now.
 // It says so once for the same ones, in case Kubo's rounds leave them out.
 func (rt *Router) hasGainedAddresses(ctx context.Context, k Kubo, id PeerID) bool {
 	var reply struct{ Addresses []multiaddr.Multiaddr }
-	if !isBare(rt.lastOf(id).Addresses) {
+	if isBare(rt.lastOf(id).Addresses) {
+		rt.wasBare.Store(true) // The call may have come before a restart.
+	}
+	if !rt.wasBare.Load() {
 		rt.gained = nil
 		return false
 	}
@@ -203,6 +206,7 @@ func (rt *Router) hasGainedAddresses(ctx context.Context, k Kubo, id PeerID) boo
 	}
 	now, had := rt.reachable(provide{id: id, addresses: reply.Addresses}), rt.gained
 	rt.gained = now
+	rt.wasBare.Store(isBare(now))
 	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(had, a.Equal) }
 	return !isBare(now) && slices.ContainsFunc(now, isNew)
 }

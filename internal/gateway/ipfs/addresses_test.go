@@ -172,6 +172,12 @@ func TestARelayAtTheHomesAddressIsNotPublishedInAVPN(t *testing.T) {
 }
 
 func TestAKuboThatHasCalledWithoutALinkIsAskedOnceWhenItHasOne(t *testing.T) {
+	t.Run("it waits", func(t *testing.T) { gainLink(t, false) })
+	t.Run("it adds a file first", func(t *testing.T) { gainLink(t, true) })
+}
+
+func gainLink(t *testing.T, adds bool) {
+	t.Helper()
 	const loopback, lan = `"/ip4/127.0.0.1/tcp/1"`, `"/ip4/192.168.1.2/tcp/1"`
 	var named atomic.Value
 	var asked atomic.Bool
@@ -185,7 +191,9 @@ func TestAKuboThatHasCalledWithoutALinkIsAskedOnceWhenItHasOne(t *testing.T) {
 	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
 	ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(1)[0], loopback))
 	for look, has := range []string{loopback, loopback + "," + lan, lan + "," + loopback} {
-		named.Store(has)
+		if named.Store(has); adds && look == 1 {
+			ask(rt, "PUT", "providers/", "", provideBody(kubo, cids(2)[1], has))
+		}
 		if rt.tendAddresses(t.Context(), false); asked.Swap(false) != (look == 1) {
 			t.Errorf("at look %d, Kubo has been asked: %t", look, look != 1)
 		}

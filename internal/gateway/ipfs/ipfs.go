@@ -75,6 +75,8 @@ type Router struct {
 	rounds      rounds
 	// published counts the records that calls have waited for, and that readers get.
 	published atomic.Int64
+	// wasBare says that the attached Kubo has had leases without an address, whatever its last call has named.
+	wasBare atomic.Bool
 	// gained is for hasGainedAddresses alone.
 	gained []multiaddr.Multiaddr
 }

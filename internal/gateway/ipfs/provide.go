@@ -209,6 +209,9 @@ func (rt *Router) publish(ctx context.Context, p provide) error {
 		content.Addresses = earlier
 		keys = slices.DeleteFunc(keys, func(key lanternway.Key) bool { return key == self })
 	}
+	if isBare(content.Addresses) && content.Client == rt.attached.get().ID {
+		rt.wasBare.Store(true)
+	}
 
 	var outcomes []*lease.Outcome
 	var refused []lanternway.Key
