@@ -71,7 +71,7 @@ func TestKilledNodeKeepsAllThatItConfirmed(t *testing.T) {
 
 		n := start(t, Config{Dir: dir})
 		published := n.Published()
-		for _, key := range strings.Fields(strings.Join(provided, " ")) {
+		for key := range strings.FieldsSeq(strings.Join(provided, " ")) {
 			if !slices.ContainsFunc(published, func(p Publication) bool { return p.Key.String() == key }) {
 				t.Errorf("the node forgot that it provides %s", key)
 			}
