@@ -288,6 +288,15 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A running owner was called offline by a reader who had only the other IP version](presence/x-offline-in-the-other-ip-version.md)
 - [After most members had stopped, some stopped owners stayed unknown (open)](presence/x-stopped-stays-unknown.md)
 
+## Watches
+
+- [W1: watches of popular keys went deaf, with no fault and no liar](watches/w1-deaf-on-popular-keys.md)
+- [W2: a watch did not mend its page](watches/w2-page-not-mended.md)
+- [W3: with 1,024 idle watches, every bulk lookup timed out](watches/w3-watches-stop-lists.md)
+- [W4: a watch said that there was no more, and was silent while cut off](watches/w4-no-more-and-no-word.md)
+- [X: the first fix of watches hid online owners, missed a quick return and cost too much](watches/x-first-fix-of-watches.md)
+- [A watch missed a change of a key that caches served](watches/x-watch-reads-old-caches.md)
+
 ## Clocks
 
 - [S8: a node whose clock was refused passed every health check](clocks/s8-refused-clock-looks-healthy.md)
