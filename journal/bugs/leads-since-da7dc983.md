@@ -166,3 +166,18 @@ A node whose wall clock is moved ahead by `step` refuses lookups as "too busy" f
 **Not tried**
 
 The changes to `libp2prouter` and to the order of PPP links were only read.
+
+## Leads about the gateways' fixes at cb839f2a
+
+**Seen on real processes**
+
+- A machine without a VPN whose address is a private /32 loses its IPv6 address from a lone founder's link if the interface also has a second /32 or a link-local IPv4 address (`layouts.py --how=cloud-alias` and `--how=cloud-linklocal`). That is new, and is the recorded cost of 720bedf2.
+- With IPsec's addresses and routes, the mapper asks the home's router, and a lone founder's link names the home's IPv4 address. It did so at 79999e06 too (one run each). The harness has no cipher, and its router maps for an address outside its LAN, so a real VPN may differ.
+
+**Tried without a find**
+
+- A founder's link had the mapped port and the IPv6 address at a plain home, beside Docker's bridge, with two default routes of equal or different metrics, with two links on one LAN, with a /32 alias, beside a mesh's interface, and with a lone /32 (`layouts.py`).
+
+**Not tried**
+
+Kubo was not run beside Docker's bridge or with two links. Only NAT-PMP was used for mapping.

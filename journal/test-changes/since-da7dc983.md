@@ -68,3 +68,7 @@ But by step 5 it is a fault test that fails and has had no attempt at a cure. Th
 With `--set storm=0` the whole run at 10703912 has no violations, so the 13 s that the storm cuts off hide nothing today.
 
 The check now demands that storm: one of honest peers' lookups, after 500 s.
+
+## The verdicts of a model that tested the last fixes to gateways
+
+From reading, the changes to existing tests in a62c0d37, 998bd712, 720bedf2, a7f177fd and 94ddbb43 are all at least as strict.

@@ -227,14 +227,10 @@ func defaultRoute() (r route, err error) {
 	if err != nil {
 		return r, fmt.Errorf("cannot read this machine's routes: %w", err)
 	}
-	link, gateway, self, err := table.Route(net.IPv4(192, 0, 2, 1))
+	link, gateway, self, err := table.Route(udp.Anywhere(netip.IPv4Unspecified()).AsSlice())
 	r.self, _ = netip.AddrFromSlice(self.To4())
 	r.gateway, _ = netip.AddrFromSlice(gateway.To4())
 	if err != nil || !r.self.IsPrivate() || !r.gateway.IsPrivate() {
-		return route{}, ErrNoRouter
-	}
-	// A VPN may leave out that reserved range. The gateway is then the home's, whose address is to stay hidden.
-	if _, out, _, err := table.Route(udp.Anywhere(r.self).AsSlice()); err == nil && !out.Equal(gateway) {
 		return route{}, ErrNoRouter
 	}
 	if link != nil && link.Flags&net.FlagMulticast != 0 {

@@ -6,10 +6,8 @@
 
 **Cause.** The gate, the node and the port mapper took the route to 192.0.2.1 for the route to the internet.
 
-**Fix.** They look up the route to an ordinary address, `udp.Anywhere`, and send nothing there. The mapper maps no port where the two routes have different gateways.
-
-**Cost.** In such a VPN no port is mapped, not even at the VPN's gateway.
+**Fix.** They look up the route to an ordinary address, `udp.Anywhere`, and send nothing there. At first the mapper compared the gateways of both routes. A model that tested the fix found that two load-balanced links then often got no mapping, so it now looks up only the one.
 
 **Not covered.** One address still stands for all, so a VPN that leaves out 192.0.43.1 is not seen. In IPv6 the address is still the reserved `2001:db8::1`. Neither was run.
 
-**Test.** `TestNoLeaks`, "a VPN without reserved ranges". Only the script `vpn-founders-link-names-mapped-home.py` covers the mapper.
+**Test.** `TestNoLeaks`, "a VPN without reserved ranges". Only the scripts `vpn-founders-link-names-mapped-home.py` and `balanced-links-map-no-port.py` cover the mapper.
