@@ -28,7 +28,8 @@ func bootsLate(t *testing.T, less time.Duration) stage {
 
 func TestAClockThatIsPutRightAfterTheStartRevivesNoLease(t *testing.T) {
 	s := bootsLate(t, 0)
-	s.settles(2 * time.Minute)
+	s.run(2 * time.Minute)
+	knownbug.Shows(t, "late-clock", len(s.reader.ports(content(0))) > 0, "a lease that ended hours ago is published")
 	s.owner.lease(content(0), record.Tracker, leaseAt(1, 20*time.Minute))
 	s.settles(soon, 1)
 }
@@ -36,5 +37,5 @@ func TestAClockThatIsPutRightAfterTheStartRevivesNoLease(t *testing.T) {
 func TestAClockThatStartsBeforeALeaseWasAskedForDoesNotReviveIt(t *testing.T) {
 	s := bootsLate(t, 5*time.Minute)
 	s.run(2 * time.Minute)
-	knownbug.Shows(t, "clock-from-before-the-lease", len(s.reader.ports(content(0))) > 0, "a lease that ended hours ago is published")
+	knownbug.Shows(t, "late-clock", len(s.reader.ports(content(0))) > 0, "a lease that ended hours ago is published")
 }

@@ -421,7 +421,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Kubo's provide removed an address of that Kubo which the user had published for once](leases/x-kubo-takes-users-address.md)
 - [A Kubo in a home with IPv6 was not published in IPv4](leases/x-kubo-with-ipv6-loses-ipv4.md)
 - [With no fault, 40% of a Kubo's 900 pins were never published](leases/x-kubos-round-never-completes.md)
-- [A clock that was put right after the start published a client that had left (partly fixed)](leases/x-late-clock-revives-lease.md)
+- [A clock that was put right after the start published a client that had left (open)](leases/x-late-clock-revives-lease.md)
 - [A node that could not write `leases.jsonl` passed its health check](leases/x-leases-file-unseen.md)
 - [After a restart at a new address, torrents held back Kubo's records and renewals](leases/x-leases-hold-back-library.md)
 - [A later seeder was missed when the router mapped qBittorrent's port to another](leases/x-mapped-port-misses-seeder.md)

@@ -72,3 +72,7 @@ The check now demands that storm: one of honest peers' lookups, after 500 s.
 ## The verdicts of a model that tested the last fixes to gateways
 
 From reading, the changes to existing tests in a62c0d37, 998bd712, 720bedf2, a7f177fd and 94ddbb43 are all at least as strict.
+
+## A fix that was undone
+
+`TestAClockThatIsPutRightAfterTheStartRevivesNoLease` is now an expected failure, since its fix unpublished running programs. Nobody else has read that change. [The last check](../bugs/scripts/final-4/RESULT.md) has the verdicts on the five commits before it.

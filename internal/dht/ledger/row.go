@@ -227,20 +227,14 @@ func (r *Row) Redate(date Date) bool {
 	return len(undated) > 0
 }
 
-// Sleep puts off the end of leases, for a time in which the machine slept. So did the timers of its programs.
-// Like Shift, it takes those that were last asked for at or after a time.
-func (r *Row) Sleep(d time.Duration, askedFrom int64) (changed bool) {
+// Sleep puts off the end of all leases, for a time in which the machine slept. So did the timers of its programs.
+func (r *Row) Sleep(d time.Duration) (changed bool) {
 	for offer := range r.leases {
-		if offer.asked() >= askedFrom {
-			offer.Until += d.Milliseconds()
-			changed = true
-		}
+		offer.Until += d.Milliseconds()
+		changed = true
 	}
 	return changed
 }
-
-// asked returns when a lease was last asked for, in Unix milliseconds.
-func (o Offer) asked() int64 { return o.Until - (o.Lifetime + o.Carried).Milliseconds() }
 
 // Shift returns r with the ends of those leases moved that were last asked for at or after a time.
 // That is in Unix milliseconds.
@@ -251,7 +245,7 @@ func (r *Row) Shift(d time.Duration, askedFrom int64) Row {
 		shifted.Words[i].Offers = slices.Clone(w.Offers)
 	}
 	for o := range shifted.leases {
-		if o.asked() >= askedFrom {
+		if o.Until-(o.Lifetime+o.Carried).Milliseconds() >= askedFrom {
 			o.Until = max(o.Until+d.Milliseconds(), 1)
 		}
 	}

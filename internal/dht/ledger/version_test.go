@@ -36,7 +36,7 @@ func TestALeaseThatIsPutOffIsSignedAgainThoughItsRecordOutlastsIt(t *testing.T) 
 	row.Say(record.User, []Offer{{Lifetime: 24 * time.Hour, Renew: true}}, date)
 	row.Say(record.Tracker, []Offer{lease}, date)
 	save(t, &row)
-	row.Sleep(2*time.Hour, 0)
+	row.Sleep(2 * time.Hour)
 	if task, _ := row.Due(upgrade, 0); task < Renew {
 		t.Errorf("after a sleep the row has task %d", task)
 	}

@@ -99,18 +99,16 @@ func (e *entry) tellWaiters(err error) {
 }
 
 // Slept takes a time for which the machine did, and so the timers by which its programs renew their leases.
-// The step may also have put a late clock right, so the leases that an earlier run's clock has dated keep their ends.
 func (p *Publisher) Slept(d time.Duration) {
-	from := p.steps.datedFrom
 	p.steps.datedFrom += d.Milliseconds()
 	for _, e := range p.shelf.leased.Values() {
-		if e.key.Kind != record.Name && e.Sleep(d, from) { // An IPNS record ends when it says.
+		if e.key.Kind != record.Name && e.Sleep(d) { // An IPNS record ends when it says.
 			p.write(e)
 		}
 	}
 }
 
-// clockSteps is what it takes to keep the ends of leases true when the clock is set.
+// clockSteps is what it takes to keep the ends of leases true when the clock is set back.
 type clockSteps struct {
 	// datedFrom is since when leases are known to be dated by the present clock, in Unix milliseconds. That is the start,
 	// until peers have agreed with the clock: an earlier run's may have been right where this one is fast.

@@ -6,12 +6,10 @@
 
 **Cause.** Any step forward counts as a sleep, and `Publisher.Slept` added it to every lease. That included those which an earlier run's clock had dated.
 
-**Fix.** `Slept` goes by `clockSteps.datedFrom`, as `SetBack` does. Until peers have agreed with the clock, it moves only the leases that are dated after the start.
+**Tried.** `Slept` went by `clockSteps.datedFrom`, as `SetBack` does, and moved only the leases that were dated after the start. That cured the script, but not a clock that starts before the program's last call, as one that is saved hourly may.
 
-**Cost,** read from the code. If a machine really sleeps between a start and its first agreement with peers, the leases from the disk count that time, until their programs call again.
-An announce for a library is only noted in memory. If it comes before the step, and the machine was off for longer than the lease had left, that torrent is published again only at its next announce.
+A model that tested that change found that it unpublished a running client's library, since an announce for a long lease is only noted in memory. All 30 sampled torrents of 1,100 were not found for a minute, and 5 after three minutes (`final-4/late-clock-live-client.py`). That is worse than a departed client's address, so the change was undone.
 
-**Still open.** A clock that starts before the program's last call, as one that is saved hourly may, makes the lease look like one of this run, and the step still moves it.
-Leaving out the leases that are dated in the future was considered and not tried. `Held.extendedBy` keeps that date when a live program calls, so such a program would lose its lease too. A cure has to note which leases have been asked for since the start.
+**Still open.** A cure has to note which leases have been asked for since the start.
 
-**Tests.** `TestAClockThatIsPutRightAfterTheStartRevivesNoLease`, and the script `operator-4/late-clock-revives-departed-client`. `TestAClockThatStartsBeforeALeaseWasAskedForDoesNotReviveIt` shows what is open.
+**Tests.** `TestAClockThatIsPutRightAfterTheStartRevivesNoLease` and `TestAClockThatStartsBeforeALeaseWasAskedForDoesNotReviveIt` are expected to fail. The script is `operator-4/late-clock-revives-departed-client.py`.
