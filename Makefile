@@ -23,42 +23,94 @@ IPFS := .tools/ipfs .tools/boxo.test
 # "//go:build !race". Its package is then tested a second time, without it.
 UNRACED = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build !race' .)))
 
+# The tests of these packages run in virtual time.
+SIMULATED = $(shell go list ./internal/dht/... ./lab/attack ./lab/check ./lab/plan ./lab/sim ./lab/soak)
+
+# These are about what a real file system does. The others keep their folders in memory where there is room,
+# since one disk that hundreds of nodes share can stall for seconds.
+ON_DISK = $(shell go list ./internal/driver ./internal/folder ./internal/host/... ./lab/powercut)
+IN_MEMORY = $(shell findmnt -bno AVAIL,OPTIONS /dev/shm 2>/dev/null | awk '$$1 > 16e9 && !/noexec/ { print "TMPDIR=/dev/shm"; exit }')
+
 # We release for 32-bit machines, where an int cannot hold a duration. These packages are tested as such a build too.
 CORE = ./internal/dht/... ./internal/wire ./internal/record ./internal/keyspace ./internal/timer
 
 FUZZTIME ?= 30s
 SEEDS ?= 1000
+# For the tests, a SEED replaces their own seeds. Without one they keep those, and the other targets use 1.
+TEST_SEED := $(or $(SEED),$(LANTERNWAY_TEST_SEED),0)
 SEED ?= 1
+TEST_SEEDS ?= 1 2 3 4 5 6 7 8 9 10
 CORES ?= 0,1
 IDLE ?= 3m
 TORRENTS ?= 10000
 PINS ?= 20000
-SCENARIOS ?= $(filter-out world gauntlet library-500k density,$(basename $(notdir $(wildcard scenarios/*.toml))))
+SCENARIOS ?= $(filter-out world tracker-load gauntlet breakdown-50k library-500k density peak-faults,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test api-types release platforms screenshots soak scenarios crowds zones mutants audit libraries bench bench-calls bench-cold surge floods full-store million memory nat-matrix peers lint fmt fuzz packages help
+.PHONY: build test test-real test-simulated test-32-bit js js-build test-seeds api-types release platforms screenshots soak scenarios crowds zones mutants audit history scripts libraries bench bench-busy bench-calls bench-cold bench-tracker surge peak floods full-store million memory nat-matrix peers lint fmt fuzz packages script-packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: packages lint $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector
+test: export LANTERNWAY_TEST_SEED := $(TEST_SEED)
+test: packages lint js $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector; SEED changes their seeds
 	@# With an empty build cache, compiling would compete with the first tests for the cores and the disk.
-	go list -race -test -export ./... >/dev/null && sync
-	go test -race -timeout 30m ./...
-	$(if $(UNRACED),go test -timeout 30m $(UNRACED))
-	GOARCH=386 go test -timeout 30m $(CORE)
+	go list -race -test -export ./... >/dev/null && go list -test -export $(UNRACED) >/dev/null
+	GOARCH=386 go list -test -export $(CORE) >/dev/null && sync
+	@$(MAKE) --no-print-directory --keep-going --jobs 2 test-32-bit test-real test-simulated
+
+# Tests on real sockets and disks mostly wait, and fail if they are starved for seconds. So few of their packages
+# run at once, and the simulations, which fill every core, come after them.
+test-real:
+	go test -race -timeout 30m $(ON_DISK)
+	$(IN_MEMORY) go test -race -timeout 30m -p 4 $(filter-out $(SIMULATED) $(ON_DISK),$(shell go list ./...))
+	$(IN_MEMORY) go test -timeout 30m $(filter-out $(SIMULATED),$(shell go list $(UNRACED)))
 	go test -C lab/peers ./report
 	go test -C libp2prouter -race ./...
 	packaging/test
+
+test-simulated:
+	nice -n 19 go test -timeout 1h $(filter $(SIMULATED),$(shell go list $(UNRACED)))
+	nice -n 19 go test -race -timeout 1h -p 12 $(SIMULATED)
+
+# Dozens of simulated networks at once, with their garbage, do not fit into 32 bits of address space.
+# With fewer this step is the longest, so it runs beside the other two.
+test-32-bit:
+	GOARCH=386 GOMEMLIMIT=2500MiB GOMAXPROCS=14 nice -n 14 go test -timeout 1h -p 1 $(CORE)
+
+js: js/node_modules/.installed ## lint and type-check the JavaScript package, and test it as installed from out/js/lanternway-*.tgz
+	@.ci/install chromium:chromium
+	cd js && npm run --silent lint && node build.js --check
+	rm -rf out/js && mkdir -p out && cp -r js/test out/js
+	cd js && npm pack --silent --pack-destination ../out/js
+	cd out/js && npm install --silent --offline --no-save ./lanternway-*.tgz
+	cd out/js && ../../js/node_modules/.bin/tsc --noEmit --strict --module nodenext calls.ts
+	cd out/js && ../../js/node_modules/.bin/tsc --noEmit --strict --module esnext --target es2022 --moduleResolution bundler calls.ts
+	cd out/js && node --test --test-reporter spec *.test.js
+	go test ./internal/via -count 1 -parallel 8 -js $(abspath out/js)
+
+js-build: js/node_modules/.installed ## format js/, and build it into js/dist and the gateway's page
+	cd js && npm run --silent format && node build.js
+
+js/node_modules/.installed: js/package-lock.json
+	@.ci/install node:nodejs npm:npm
+	cd js && npm ci --silent --ignore-scripts --no-audit && touch $(abspath $@)
+
+test-seeds: ## run the core's tests, fault tests included, once for each of TEST_SEEDS
+	@failed=; for seed in $(TEST_SEEDS); do \
+		echo "LANTERNWAY_TEST_SEED=$$seed"; \
+		LANTERNWAY_TEST_SEED=$$seed go test -timeout 1h $(FLAGS) ./internal/dht/... || failed="$$failed $$seed"; \
+	done; test -z "$$failed" || { echo "Failed seeds:$$failed"; exit 1; }
 
 release: ## build static binaries for each system, and Debian packages, into dist/
 	@.ci/install dpkg-deb:dpkg zip:zip
 	rm -rf dist
 	packaging/release dist
 
-platforms: ## install from a git URL, follow the Go guide, and run the image and the Windows service; as root on Linux
-	@.ci/install ip:iproute2 buildah:buildah wine:wine x86_64-w64-mingw32-ld:binutils-mingw-w64-x86-64
+platforms: ## install from a git URL, follow the README and the Go guide, and run the image and the Windows service; as root on Linux
+	@.ci/install ip:iproute2 nft:nftables dpkg-deb:dpkg buildah:buildah wine:wine x86_64-w64-mingw32-ld:binutils-mingw-w64-x86-64
 	packaging/test-source
+	packaging/test-readme
 	packaging/test-image
 	packaging/test-windows
 
@@ -75,6 +127,7 @@ soak: build ## simulate every network that ever failed, then SEEDS more of each 
 	go test -timeout 0 ./lab/soak -large
 	bin/lanternway-lab soak --seeds $(SEEDS) --out out/soak
 	bin/lanternway-lab soak --first 1000000 --seeds $(SEEDS) --out out/soak
+	bin/lanternway-lab soak --first 2000000 --seeds $(SEEDS) --out out/soak
 
 scenarios: build ## simulate the long SCENARIOS (default: all but the largest), with reports in out/
 	@failed=; for name in $(SCENARIOS); do \
@@ -101,6 +154,13 @@ audit: build ## hold real nodes to the promises with a separate client, for SEED
 	go build -o bin/ ./lab/audit
 	bin/audit -seed $(SEED) -play "$(PLAY)"
 
+history: build script-packages ## record what clients send and get while real nodes fail under load, and judge it, for SEED; as root on Linux, in 35 minutes
+	@mkdir -p out/history
+	$(IN_MEMORY) lab/scripts/run history --seed=$(SEED) --out=out/history/$(SEED).jsonl --logs=out/history/$(SEED).logs $(FLAGS)
+
+scripts: build packages script-packages $(IPFS) ## play stories on real processes: all, or the folders and scripts in SCRIPTS; as root on Linux
+	$(IN_MEMORY) lab/scripts/run $(FLAGS) $(SCRIPTS)
+
 libraries: packages $(IPFS) ## publish TORRENTS from a real qBittorrent and PINS from a real Kubo, and restart both sides; as root on Linux, in an hour
 	go test ./interop -v -count 1 -timeout 0 -run TestLibraries -torrents $(TORRENTS) -pins $(PINS)
 
@@ -110,11 +170,20 @@ bench: build ## measure a devnet on Linux; the last line is lookups per CPU-seco
 bench-calls: build ## time the main calls through the command, HTTP, the tracker and the router, on a devnet on Linux
 	@go run ./lab/benchmark --calls $(FLAGS) bin/lanternway
 
+bench-tracker: build ## time the public tracker's UDP announces on CORES, with a million peers; on Linux
+	@go run ./lab/announcer --cores $(CORES) $(FLAGS) bin/lanternway
+
 bench-cold: build ## measure the processor time of a lookup and a publish among 2.2 million strangers, on Linux
 	@go run ./lab/benchmark --cold bin/lanternway
 
+bench-busy: build ## load one node among 301 real ones, as root on Linux; FLAGS takes -own CORES, -others CORES and -steps
+	@go run ./lab/onenode $(FLAGS) bin/lanternway
+
 surge: build ## hold a real devnet to CORES, offer it five times what it can carry, and see that it copes and recovers
 	@go run ./lab/benchmark --surge $(CORES) bin/lanternway
+
+peak: build ## kill, pause and cut off 125 busy real nodes, and see that they recover; on Linux, with 5 cores, in 11 minutes
+	bin/lanternway-lab run scenarios/peak-faults.toml --out out/peak $(FLAGS)
 
 floods: build ## flood a real node from one address, in about six minutes, and see that others are served
 	@go run ./lab/benchmark --floods bin/lanternway
@@ -134,7 +203,7 @@ nat-matrix: packages $(IPFS) ## move files between homes behind each kind of NAT
 peers: ## compare with libp2p and Mainline on Linux, in about an hour; lab/peers/README.md has the method
 	@lab/peers/run
 
-lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code and golangci-lint
+lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code, golangci-lint, and the Python in lab/scripts
 	$(LINT) fmt --diff
 	go mod tidy -diff
 	go vet ./...
@@ -142,6 +211,8 @@ lint: $(LINT) ## check formatting and go.mod, then vet, the habits of new code a
 	$(LINT) run
 	cd lab/peers && GOOS=linux ../../$(LINT) run
 	cd libp2prouter && go mod tidy -diff && ../$(LINT) run
+	@.ci/install flake8:flake8 mypy:mypy
+	cd lab/scripts && flake8 . run && mypy harness history run
 
 fmt: $(LINT) ## format the code
 	$(LINT) fmt
@@ -153,6 +224,11 @@ fuzz: ## look for new inputs to each fuzz target, for FUZZTIME
 
 packages:
 	@.ci/install $(DEBIAN)
+
+# python3-cryptography has no command by which .ci/install could tell that it is there.
+script-packages:
+	@.ci/install /usr/bin/python3:python3 ip:iproute2 nft:nftables mkfs.ext4:e2fsprogs sysctl:procps curl:curl /usr/bin/time:time
+	@/usr/bin/python3 -c 'import cryptography' 2>/dev/null || .ci/install python3-cryptography:python3-cryptography
 
 $(LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

@@ -7,11 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strings"
 
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -71,19 +71,19 @@ func addressOfURL(text string) (multiaddr.Multiaddr, error) {
 // escapedPath keeps the escapes that u was written with, since a server may tell %2F from a slash.
 // [url.URL.EscapedPath] drops them all if any other character has yet to be escaped.
 func escapedPath(u *url.URL) string {
-	return unescaped.ReplaceAllStringFunc(cmp.Or(u.RawPath, u.EscapedPath()), url.PathEscape)
+	return unescaped().ReplaceAllStringFunc(cmp.Or(u.RawPath, u.EscapedPath()), url.PathEscape)
 }
 
 // unescaped matches what a path cannot have by RFC 3986, apart from the brackets that browsers leave.
-var unescaped = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@/%\[\]-]+`)
+var unescaped = lazy.Regexp(`[^\w.~!$&'()*+,;=:@/%\[\]-]+`)
 
-var webAddress = regexp.MustCompile(
+var webAddress = lazy.Regexp(
 	`^/(?:ip4|ip6|dns[46]?)/([\w.:-]+)/tcp/(\d+)/(http|https|tls/http)(?:/http-path/([^/]+))?$`)
 
 // URLOf returns the URL that an address stands for, or "" if it is not that of a web server.
 // It is the word of the record's owner, and may lead anywhere, even to the reader's own machine.
 func URLOf(a multiaddr.Multiaddr) string {
-	m := webAddress.FindStringSubmatch(a.String())
+	m := webAddress().FindStringSubmatch(a.String())
 	if m == nil {
 		return ""
 	}

@@ -1,7 +1,6 @@
 package lanternway
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,49 +56,5 @@ func TestABlockedOwnerIsInNoAnswerAndTakesNoPlace(t *testing.T) {
 	cfg.Listen = "127.0.0.1:0"
 	if n, err := Start(t.Context(), cfg); err == nil {
 		t.Error("it started", n.Close())
-	}
-}
-
-func TestARecordThatEndsBeforeAPageIsRefilledTakesNoPlace(t *testing.T) {
-	t.Parallel()
-	net, key, q := testnet(t, 8), keyNamed("popular"), Query{Limit: 4}
-	nodes := map[PeerKey]*Node{}
-	for _, n := range net.Nodes {
-		provide(t, n, key)
-		nodes[n.Key()] = n
-	}
-	reader := start(t, Config{Dir: t.TempDir(), Network: net.Network})
-	under, err := key.providers()
-	check(t, err)
-	w := newWalk(new(cursor), q.Limit, reader.driver.Now, reader.driver.Returnable, reader.blocked.Has)
-	first := reader.driver.Lookup(t.Context(), w.query(under, q), nil)
-	check(t, first.Err)
-	hidden := first.Records[0]
-	check(t, reader.Block(hidden.Owner()))
-	w.take(first)
-
-	gone, late := w.records[0], w.records[1]
-	check(t, reader.Block(late.Owner()))
-	_, err = nodes[gone.Owner()].Withdraw(t.Context(), key)
-	check(t, err)
-	if other := find(t, reader, key, Query{}); len(other.Records) != 5 {
-		t.Fatalf("another call finds %d providers", len(other.Records))
-	}
-
-	for !w.over() {
-		page := reader.driver.Lookup(t.Context(), w.query(under, q), nil)
-		if !errors.Is(page.Err, ErrNotFound) {
-			check(t, page.Err)
-		}
-		w.take(page)
-	}
-	if len(w.records) != q.Limit {
-		t.Errorf("the page has %d records of %d", len(w.records), q.Limit)
-	}
-	if hasOwner(w.records, hidden) || hasOwner(w.records, late) {
-		t.Error("it has a blocked owner")
-	}
-	if hasOwner(w.records, gone) {
-		t.Error("it has the withdrawn record")
 	}
 }

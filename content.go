@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -69,29 +69,29 @@ var errNoKey = errors.New("not 64 or 40 hex digits, a CID or a magnet link")
 
 var (
 	// escapedLink begins a link that was copied out of another's query.
-	escapedLink = regexp.MustCompile(`(?i)^(magnet|ipfs|https?)%3a`)
+	escapedLink = lazy.Regexp(`(?i)^(magnet|ipfs|https?)%3a`)
 	// embeddedLink is a link in Markdown or HTML.
-	embeddedLink = regexp.MustCompile(`(?is)^\[.*\]\((\w+:\S+)\)\.?$|^<?a\s[^>]*href=["']([^"']+)["']`)
+	embeddedLink = lazy.Regexp(`(?is)^(?:\[.*\]\((\w+:\S+)\)\.?$|<?a\s[^>]*href=["']([^"']+)["'])`)
 	// lineBreak is where a mail program has wrapped a line, and perhaps quoted the next.
-	lineBreak = regexp.MustCompile(`[ \t]*[\r\n][\s>]*`)
+	lineBreak = lazy.Regexp(`[ \t]*[\r\n][\s>]*`)
 	// label says what kind of hash follows, as magnet links, Docker and GitHub do.
-	label = regexp.MustCompile(`(?i)^(?:(?:urn:)?(btih|btmh|sha-?256|sha-?1)[:=]\s*|0x)`)
+	label = lazy.Regexp(`(?i)^(?:(?:urn:)?(btih|btmh|sha-?256|sha-?1)[:=]\s*|0x)`)
 	// hexGroups are digits in groups, as certutil, OpenSSL and some BitTorrent clients show them.
-	hexGroups = regexp.MustCompile(`^(?:[[:xdigit:]]{2}){1,4}(?:[ :\x{a0}](?:[[:xdigit:]]{2}){1,4})+$`)
-	allHex    = regexp.MustCompile(`^[[:xdigit:]]+$`)
+	hexGroups = lazy.Regexp(`^(?:[[:xdigit:]]{2}){1,4}(?:[ :\x{a0}](?:[[:xdigit:]]{2}){1,4})+$`)
+	allHex    = lazy.Regexp(`^[[:xdigit:]]+$`)
 	// secondLink is another link or hash after a magnet link, which would pass for a part of its name or its tracker.
-	secondLink = regexp.MustCompile(
+	secondLink = lazy.Regexp(
 		`(?i)magnet:/*\?|[^:\s]\s+(ipfs://|\S*/ipfs/)?([[:xdigit:]]{40}|[[:xdigit:]]{64}|Qm\w{44}|baf\w{50,})(\s|$)`)
 	// topicName is xt, or xt.1 and so on where a link has several.
-	topicName = regexp.MustCompile(`^xt(\.\d+)?$`)
+	topicName = lazy.Regexp(`^xt(\.\d+)?$`)
 )
 
 // undoEscapes returns the link that text holds, if it is one inside another kind of text.
 func undoEscapes(text string) string {
-	if m := embeddedLink.FindStringSubmatch(text); m != nil {
+	if m := embeddedLink().FindStringSubmatch(text); m != nil {
 		text = m[1] + m[2]
 	}
-	if escapedLink.MatchString(text) {
+	if escapedLink().MatchString(text) {
 		text = unescape(text)
 	}
 	return strings.ReplaceAll(text, "&amp;", "&")
@@ -105,14 +105,19 @@ func unescape(text string) string {
 	return text
 }
 
-func joinLines(text string) string { return lineBreak.ReplaceAllString(text, "") }
+func joinLines(text string) string {
+	if !strings.ContainsAny(text, "\r\n") {
+		return text
+	}
+	return lineBreak().ReplaceAllString(text, "")
+}
 
 // parseWord reads a hash or a CID that is not inside a link.
 func parseWord(word string) (Key, error) {
 	if path, ok := strings.CutPrefix(word, "/"); ok {
 		return parseIPFSPath(path)
 	}
-	if m := label.FindStringSubmatch(word); m != nil {
+	if m := label().FindStringSubmatch(word); m != nil {
 		word = word[len(m[0]):]
 		if strings.HasPrefix(strings.ToLower(m[1]), "bt") {
 			return parseInfoHash(m[1], word)
@@ -121,7 +126,7 @@ func parseWord(word string) (Key, error) {
 			return Key{}, fmt.Errorf("%w: it is cut short", errNoKey)
 		}
 	}
-	if hexGroups.MatchString(word) {
+	if hexGroups().MatchString(word) {
 		word = strings.NewReplacer(" ", "", ":", "", "\u00a0", "").Replace(word)
 	}
 	if key, ok := hexKey(word); ok {
@@ -131,7 +136,7 @@ func parseWord(word string) (Key, error) {
 		return keyOfMultihash(c.Hash())
 	}
 	// Some MD5 sums would pass for base32.
-	if allHex.MatchString(word) {
+	if allHex().MatchString(word) {
 		return Key{}, fmt.Errorf("%w: it has %d digits", errNoKey, len(word))
 	}
 	if key, ok := base32Key(word); ok {
@@ -173,12 +178,12 @@ func parseInfoHash(kind, text string) (Key, error) {
 	var key Key
 	switch digits, isSHA256 := strings.CutPrefix(text, sha256Multihash); {
 	case strings.EqualFold(kind, "btmh"):
-		if isSHA256 && len(digits) == v2Digits && allHex.MatchString(digits) {
+		if isSHA256 && len(digits) == v2Digits && allHex().MatchString(digits) {
 			key, _ = hexKey(digits[:v1Digits])
 		}
 	case len(text) == v1Digits:
 		key, _ = hexKey(text)
-	case !allHex.MatchString(text):
+	case !allHex().MatchString(text):
 		key, _ = base32Key(text)
 	}
 	if key == (Key{}) {
@@ -199,7 +204,8 @@ func parseMagnet(link string) (c Content, err error) {
 	if i := strings.LastIndexByte(link, ' '); i > 0 && len(link)-i > 40 && strings.Contains(link[:i], "btih:"+link[i+1:]) {
 		link = strings.TrimSpace(link[:i])
 	}
-	if secondLink.MatchString(link) {
+	mayHaveAnother := strings.ContainsAny(link, " \t\f") || strings.Contains(strings.ToLower(link), "magnet:")
+	if mayHaveAnother && secondLink().MatchString(link) {
 		return c, errors.New("that is a list of several links or hashes; give them one at a time")
 	}
 	var version2 []Key
@@ -210,7 +216,7 @@ func parseMagnet(link string) (c Content, err error) {
 			c.Name = value
 		}
 		kind, hash, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(value), "urn:"), ":")
-		if !topicName.MatchString(name) || (kind != "btih" && kind != "btmh") {
+		if !topicName().MatchString(name) || (kind != "btih" && kind != "btmh") {
 			continue
 		}
 		hash, _, _ = strings.Cut(hash, "#")

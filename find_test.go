@@ -3,17 +3,17 @@ package lanternway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/paging"
 	"github.com/lanternway/lanternway/internal/dht/query"
-	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 func TestPagesHaveEveryOwnerOnce(t *testing.T) {
@@ -47,7 +47,7 @@ func TestPagesHaveEveryOwnerOnce(t *testing.T) {
 	}
 
 	t.Run("an empty later page is no failure", func(t *testing.T) {
-		if a := find(t, reader, key, Query{Cursor: (&cursor{from: query.Cursor{After: 1<<64 - 1}}).String()}); len(a.Records) > 0 || a.Next != "" {
+		if a := find(t, reader, key, Query{Cursor: paging.CursorAt(query.Cursor{After: 1<<64 - 1})}); len(a.Records) > 0 || a.Next != "" {
 			t.Fatalf("got %+v", a)
 		}
 	})
@@ -63,54 +63,69 @@ func TestPagesGetPastOwnersWhoAreGone(t *testing.T) {
 			check(t, err)
 		}
 	}
-	for name, ctx := range map[string]func() context.Context{"at leisure": t.Context, "a page at a time": onePage} {
-		var owners []PeerKey
-		empty := 0
-		for q, first := (Query{Limit: 1}), true; first || q.Cursor != ""; first = false {
-			a, err := net.Nodes[0].Find(ctx(), key, q)
-			if check(t, err); len(a.Records) > 0 {
-				owners = append(owners, a.Records[0].Owner)
-			} else if a.Next != "" {
-				empty++
-			}
-			q.Cursor = a.Next
+	var owners []PeerKey
+	for q, first := (Query{Limit: 1}), true; first || q.Cursor != ""; first = false {
+		a := find(t, net.Nodes[0], key, q)
+		if len(a.Records) > 0 {
+			owners = append(owners, a.Records[0].Owner)
+		} else if a.Next != "" {
+			t.Error("an answer was empty")
 		}
-		for _, n := range net.Nodes[gone:] {
-			if len(owners) != left || !slices.Contains(owners, n.Key()) {
-				t.Fatalf("%s: got the owners %v", name, owners)
-			}
+		q.Cursor = a.Next
+	}
+	for _, n := range net.Nodes[gone:] {
+		if len(owners) != left || !slices.Contains(owners, n.Key()) {
+			t.Fatalf("got the owners %v", owners)
 		}
-		if empty > 0 {
-			t.Errorf("%s: %d answers were empty, though holders leave withdrawn owners off their pages", name, empty)
+	}
+
+	under, err := key.providers()
+	check(t, err)
+	q := dht.Query{Key: under, Limit: 1, From: query.Cursor{After: 1}}
+	seen := map[PeerKey]bool{}
+	for i := range left {
+		page := net.Nodes[0].driver.Lookup(t.Context(), q, nil)
+		if len(page.Records) != 1 || (i < left-1 && page.Next.After == 0) {
+			t.Fatalf("page %d has %d records, though holders leave withdrawn owners off their pages (%v)", i, len(page.Records), page.Err)
 		}
+		if owner := page.Records[0].Owner(); !slices.Contains(owners, owner) || seen[owner] {
+			t.Fatalf("page %d has the owner %v, and those who are left are %v", i, owner, owners)
+		}
+		q.From, seen[page.Records[0].Owner()] = page.Next, true
 	}
 }
 
 // findPageThatDies asks for a page of one record, which is withdrawn on its way. It returns the
 // node that asked, the cursor that it asked from, the answer, and the owner who comes next.
-func findPageThatDies(ctx context.Context, t *testing.T, key Key) (reader *Node, from string, a Answer, next PeerKey) {
-	net, start := testnet(t, 10), cursor{from: query.Cursor{After: 1}}
-	rank := func(n *Node) uint64 { return rankOf(start.from, record.TagOf(n.Key())) }
+func findPageThatDies(t *testing.T, key Key, hasTime bool) (reader *Node, from string, a Answer, next PeerKey) {
+	net, start := testnet(t, 10), paging.CursorAt(query.Cursor{After: 1})
+	rank := func(n *Node) uint64 { return wire.Page{}.Rank(record.TagOf(n.Key())) }
 	slices.SortFunc(net.Nodes, func(a, b *Node) int { return cmp.Compare(rank(a), rank(b)) })
 	first, second := net.Nodes[0], net.Nodes[1]
 	provide(t, first, key)
 	provide(t, second, key)
 
+	ctx, runOut := context.WithCancel(t.Context())
+	defer runOut()
 	withdraw := func(r Record) {
-		if r.Owner == first.Key() {
-			_, err := first.Withdraw(t.Context(), key)
-			check(t, err)
+		if r.Owner != first.Key() {
+			return
+		}
+		find(t, first, key, Query{Cursor: start}) // The page that was asked for earlier has settled by then.
+		_, err := first.Withdraw(t.Context(), key)
+		if check(t, err); !hasTime {
+			runOut()
 		}
 	}
-	a, err := first.Find(ctx, key, Query{Limit: 1, Cursor: start.String(), Early: withdraw})
+	a, err := first.Find(ctx, key, Query{Limit: 1, Cursor: start, Early: withdraw})
 	check(t, err)
-	return first, start.String(), a, second.Key()
+	return first, start, a, second.Key()
 }
 
 func TestPageThatDiesOnItsWayStillMovesTheCursor(t *testing.T) {
 	t.Parallel()
 	key := keyNamed("short-lived")
-	reader, from, a, next := findPageThatDies(onePage(), t, key)
+	reader, from, a, next := findPageThatDies(t, key, false)
 	if len(a.Records) > 0 || a.Next == "" || a.Next == from {
 		t.Fatalf("got %+v, want no records and a cursor that has moved", a)
 	}
@@ -121,91 +136,9 @@ func TestPageThatDiesOnItsWayStillMovesTheCursor(t *testing.T) {
 
 func TestPageThatDiesOnItsWayIsMadeUpForIfThereIsTime(t *testing.T) {
 	t.Parallel()
-	if _, _, a, next := findPageThatDies(t.Context(), t, keyNamed("short-lived")); len(a.Records) != 1 || a.Records[0].Owner != next {
+	if _, _, a, next := findPageThatDies(t, keyNamed("short-lived"), true); len(a.Records) != 1 || a.Records[0].Owner != next {
 		t.Fatalf("got %+v, want the record of the next owner", a)
 	}
-}
-
-func TestAMomentOfBeingBusyDoesNotCutAnAnswerShort(t *testing.T) {
-	t.Parallel()
-	net, key := testnet(t, DefaultLimit+2), keyNamed("two pages")
-	for _, n := range net.Nodes {
-		provide(t, n, key)
-	}
-	reader := net.Nodes[0]
-	// The node is given more calls than it takes between the two pages, and is rid of them soon after.
-	swamp := sync.OnceFunc(func() {
-		time.Sleep(2 * time.Second)
-		var calls []dht.Call
-		reader.driver.Inspect(func(p *dht.Peer, now time.Time) {
-			for range 1100 {
-				calls = append(calls, p.Lookup(now, dht.Query{Key: record.AddressOf(reader.Key())}))
-			}
-		})
-		time.AfterFunc(time.Second/2, func() {
-			reader.driver.Inspect(func(p *dht.Peer, _ time.Time) {
-				for _, c := range calls {
-					p.Cancel(c)
-				}
-			})
-		})
-	})
-	began := time.Now()
-	a := find(t, reader, key, Query{Limit: 100, Early: func(Record) { swamp() }})
-	if took := time.Since(began); len(a.Records) < len(net.Nodes) && took < dht.LookupTime {
-		t.Fatalf("it gave up after %v, with %d of %d records", took, len(a.Records), len(net.Nodes))
-	}
-}
-
-func TestTheCursorGoesBackForOwnersWhoseRecordsExpiredWhileACallWaited(t *testing.T) {
-	var all []record.Record
-	for i := range 70 {
-		secret, now := identity.Secret{byte(i)}, time.Now()
-		d := record.Draft{Key: record.ProvidersOf(nil), Owner: secret.Key(), Seq: record.SeqAt(now), Expires: now.Add(time.Hour), Keep: now.Add(time.Hour)}
-		r, err := d.Sign(network.ID{}, identity.NewKeyring(secret))
-		check(t, err)
-		all = append(all, r)
-	}
-	first, rank := slices.Clone(all[:DefaultLimit]), func(r record.Record) uint64 { return rankOf(query.Cursor{}, tagOf(r)) }
-	slices.SortFunc(all, func(a, b record.Record) int { return cmp.Compare(rank(a), rank(b)) })
-	read := func(at *cursor) []record.Record {
-		page := dht.Result{Records: slices.DeleteFunc(slices.Clone(all), func(r record.Record) bool { return rank(r) <= at.from.After })}
-		if len(page.Records) > DefaultLimit {
-			page.Records, page.Next.After = page.Records[:DefaultLimit], rank(page.Records[DefaultLimit-1])
-		}
-		return at.advance(page, MaxLimit)
-	}
-	for _, expired := range all {
-		var at cursor
-		had := at.advance(dht.Result{Records: slices.Clone(first), Next: query.Cursor{After: 1}}, MaxLimit)
-		had = slices.Concat(had, read(&at), read(&at))
-		got := at.reopen(cursor{}, had, slices.DeleteFunc(slices.Clone(had), func(r record.Record) bool { return r == expired }))
-		at, err := parseCursor(at.String())
-		for check(t, err); !at.done; {
-			got = append(got, read(&at)...)
-		}
-		if slices.SortFunc(got, func(a, b record.Record) int { return cmp.Compare(rank(a), rank(b)) }); !slices.Equal(got, all) {
-			t.Fatalf("the walk gave %d records, and there are %d owners", len(got), len(all))
-		}
-	}
-}
-
-// onePage returns a context that has time for one page. It has expired for the
-// first context derived from it, which is the one for all later pages.
-func onePage() context.Context {
-	expired, cancel := context.WithDeadline(context.Background(), time.Time{})
-	defer cancel()
-	return &expiredOnce{expired}
-}
-
-type expiredOnce struct{ context.Context }
-
-func (c *expiredOnce) Deadline() (time.Time, bool) { return time.Time{}, false }
-
-func (c *expiredOnce) Err() error {
-	err := c.Context.Err()
-	c.Context = context.Background()
-	return err
 }
 
 func TestEarlyRecordsAndExplanation(t *testing.T) {
@@ -225,6 +158,24 @@ func TestEarlyRecordsAndExplanation(t *testing.T) {
 	if expect(t, err, ErrNotFound); len(a.Steps) == 0 {
 		t.Error("a miss has no explanation")
 	}
+}
+
+func TestAPassiveExplanationLeavesAKeyThatWasJustReadToASpotCheck(t *testing.T) {
+	t.Parallel()
+	net := testnet(t, 30)
+	// A stall of the machine can spoil one try.
+	for try := range 50 {
+		key := keyNamed(fmt.Sprint("read twice ", try))
+		provide(t, net.Nodes[0], key)
+		first := find(t, net.Nodes[1], key, Query{Explain: true, Passive: true})
+		again := find(t, net.Nodes[1], key, Query{Explain: true, Passive: true})
+		whole := find(t, net.Nodes[1], key, Query{Explain: true})
+		if len(first.Steps) > 0 && 2*again.Cost.Packets < whole.Cost.Packets {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	t.Error("every passive explanation had the whole home asked, or no steps")
 }
 
 // The early callback stands in for anything that delays an answer that the core
@@ -288,12 +239,22 @@ func TestCallsThatCannotBeAnswered(t *testing.T) {
 	expect(t, err, ErrClosed)
 }
 
-func FuzzCursor(f *testing.F) {
-	f.Add((&cursor{from: query.Cursor{After: 1}}).String())
-	f.Fuzz(func(t *testing.T, s string) {
-		if c, err := parseCursor(s); err == nil {
-			_, err = parseCursor(c.String())
-			check(t, err)
+// The early callback stands in for whatever delays a page.
+func TestARecordThatIsRenewedWhileItsPageIsOnItsWayIsFound(t *testing.T) {
+	t.Parallel()
+	net, key := testnet(t, 10), keyNamed("renewed meanwhile")
+	owner, reader := net.Nodes[0], net.Nodes[1]
+	for _, from := range []string{"", paging.CursorAt(query.Cursor{After: 1})} {
+		_, err := owner.Provide(t.Context(), key, Offer{Lifetime: 5 * time.Second, Once: true})
+		check(t, err)
+		a, err := reader.Find(t.Context(), key, Query{Cursor: from, Early: func(r Record) {
+			if time.Until(r.Expires) < time.Minute {
+				provide(t, owner, key)
+				time.Sleep(time.Until(r.Expires))
+			}
+		}})
+		if len(a.Records) == 0 && a.Next == "" && !errors.Is(err, ErrTimedOut) {
+			t.Errorf("from the cursor %q it was passed over (%v)", from, err)
 		}
-	})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
@@ -69,6 +70,11 @@ func (n *Node) FindAllContent(ctx context.Context, list []Content, q Query) iter
 				n.findInTurn(ctx, l.Index, list[l.Index], q, again)
 				l = <-again
 			}
+			if e, ok := errors.AsType[*UnsettledError](l.Err); ok {
+				shown := Answer{Records: e.Unconfirmed}
+				n.revise(&shown)
+				e.Unconfirmed = shown.Records
+			}
 			if !yield(l) {
 				return
 			}
@@ -120,9 +126,19 @@ func (n *Node) findPatiently(ctx context.Context, c Content, q Query) (Answer, e
 		case !errors.Is(err, ErrBusy):
 			return answer, err
 		case time.Since(began) > busyWait:
-			return answer, fmt.Errorf("%w: %w", ErrTimedOut, err)
+			return answer, unsettled(fmt.Errorf("%w: %w", ErrTimedOut, err), lookup.Overloaded)
 		case !pause(ctx, busyGap):
 			return answer, n.ended(ctx)
 		}
+	}
+}
+
+// pause waits for d, and reports whether ctx has lasted so long.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -78,10 +77,7 @@ const heldStride, readStride = 16_384, 64
 
 // live yields what n holds for others.
 func (n *Node) live(yield func(expiry) bool) {
-	blocked := map[record.Tag]bool{}
-	for _, key := range n.blocked.All() {
-		blocked[record.TagOf(key)] = true
-	}
+	blocked := n.BlockedTags()
 	for rest, more := wire.Everything, true; more; runtime.Gosched() {
 		more = false
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {

@@ -18,6 +18,12 @@ type Publication struct {
 	// Name is what [Node.SetNames] was told that it is called, if anything.
 	Name  string
 	Offer Offer
+	// Own is the part of that which [Node.Provide] was given, or nil. Providing it again changes nothing.
+	// Announced says that a program on the node's machine has a part, such as a BitTorrent client.
+	Own       *Offer
+	Announced bool
+	// ForVisitors says that only the visitors of the node's public tracker have it.
+	ForVisitors bool
 	// Record is the last version, or zero if none has been signed yet.
 	Record Record
 	// Saved reports whether that version is saved, and live unless it is a withdrawal. After a start it is
@@ -25,7 +31,7 @@ type Publication struct {
 	Saved bool
 	// Owed says that the offer has yet to reach its holders. Record may be of an earlier one.
 	Owed bool
-	// Withdrawn marks a key that the node no longer provides. Only Progress has those.
+	// Withdrawn marks a key that the node no longer provides. Only Progress and Withdrawing have those.
 	Withdrawn bool
 	// Attacked says that the key was under attack at its last publish, and Err why that failed, if it did.
 	Attacked bool
@@ -44,6 +50,14 @@ func (n *Node) Published() []Publication {
 func (n *Node) PublishedSoonest(limit int) (published []Publication, total int) {
 	var first []dht.Owned
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { first, total = p.Soonest(limit) })
+	return n.publicationsFrom(first), total
+}
+
+// Withdrawing returns at most limit of the keys whose withdrawals n has yet to save, and how many there are in all.
+// Others may still find those.
+func (n *Node) Withdrawing(limit int) (leaving []Publication, total int) {
+	var first []dht.Owned
+	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { first, total = p.Withdrawing(limit) })
 	return n.publicationsFrom(first), total
 }
 
@@ -108,7 +122,11 @@ func (n *Node) namelessFrom(owned []dht.Owned) (published []Publication) {
 		o = o.At(now)
 		pub := Publication{
 			Key: Key{string(o.Label)}, Offer: Offer{Addresses: multiaddrsFrom(o.Addresses), Lifetime: o.Lifetime, Once: !o.Renew},
-			Saved: o.Saved, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err,
+			Saved: o.Saved, Owed: o.Owed, Withdrawn: o.Withdraw, Attacked: o.Attacked, Err: o.Err, Announced: o.Leased,
+			ForVisitors: o.ForVisitors,
+		}
+		if own := o.Own; own != nil {
+			pub.Own = &Offer{Addresses: multiaddrsFrom(own.Addresses), Lifetime: own.Lifetime, Once: !own.Renew}
 		}
 		if !o.Record.IsZero() {
 			pub.Record = recordFrom(o.Record)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/host/udp"
+	"github.com/lanternway/lanternway/internal/host/routes"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -31,6 +31,7 @@ const invitedPeers = 6
 func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	status, network := n.Status(), n.Network()
 	var size int
+	var answered []Contact
 	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { size = p.LinkSize() })
 	switch {
 	case status.Introduction.Blind:
@@ -41,18 +42,29 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 			network.Members, network.Counted, network.Inviter = size, time.Time{}, PeerKey{}
 		}
 	case status.Introduction.Expected >= size:
-		network.Peers, network.Inviter = n.answering(ctx), PeerKey{} // A node that doubts what it sees passes on the count that it was given.
+		// A node that doubts what it sees passes on the count that it was given.
+		answered, network.Inviter = n.answering(ctx), PeerKey{}
 	default:
-		network.Peers, network.Inviter = n.answering(ctx), PeerKey{}
+		answered, network.Inviter = n.answering(ctx), PeerKey{}
 		network.Members, network.Counted = size, n.driver.Now().UTC().Truncate(time.Minute)
 	}
 	if err := n.ended(ctx); err != nil {
 		return nil, err
 	}
+	asked := !status.Introduction.Blind && status.Role != Joining
+	if len(answered) > 0 {
+		network.Peers = answered
+	} else if asked { // The others may be off for a moment, or this node's own line may be down.
+		network.Peers = n.withRemembered(slices.DeleteFunc(network.Peers, func(c Contact) bool { return c.Key == n.key }))
+	}
 	own, err := n.ownContacts(status, host, len(network.Peers) == 0)
 	if err != nil {
 		return nil, invalid(err)
 	}
+	if asked && len(answered) == 0 && isInTouch(status, own) {
+		network.Peers = slices.DeleteFunc(network.Peers, func(c Contact) bool { return !isNamed(c) })
+	}
+	network.Bootstrap = n.withoutMoved(network.Bootstrap, slices.Concat(own, answered), status.Role)
 	if len(own) > 0 && network.Members > 0 && status.Role != Joining && status.Introduction == (Introduction{}) {
 		network.Inviter = n.key
 	}
@@ -62,8 +74,39 @@ func (n *Node) Invite(ctx context.Context, host string) (*Network, error) {
 	return network, nil
 }
 
-// answering looks up a random key, and returns some of the other members that answered. If none has, they
-// may be off for a moment, and it returns those that n was given.
+// isInTouch reports whether a node can be reached and hears peers behind routers. A member's silence is then its own.
+func isInTouch(status Status, own []Contact) bool {
+	return len(own) > 0 && status.BehindRouters > 0
+}
+
+// withoutMoved gives the bootstrap peers whose IP addresses have changed their new ones, so that they stay founders.
+func (n *Node) withoutMoved(bootstrap, live []Contact, role Role) (current []Contact) {
+	for _, c := range bootstrap {
+		ip, err := netip.ParseAddr(c.Host)
+		now := slices.DeleteFunc(slices.Clone(live), func(other Contact) bool {
+			at, err := netip.ParseAddr(other.Host)
+			return other.Key != c.Key || (err == nil && at.Is4() != ip.Is4()) || (err != nil && c.Key != n.key)
+		})
+		// A machine may have several addresses, and only peers who reach it elsewhere show that one of them is out of date.
+		isLocal := slices.ContainsFunc(n.local(), func(a netip.AddrPort) bool { return a.Addr() == ip })
+		isElsewhere := role == Serving && len(now) > 0 && !isNamed(now[0])
+		mayStand := isLocal || !isElsewhere
+		switch {
+		case err != nil, slices.Contains(now, c):
+		case c.Key == n.key && !n.driver.HasLeft(ip) && mayStand:
+		case len(now) > 0:
+			c = now[0]
+		case c.Key == n.key:
+			continue
+		}
+		if !slices.Contains(current, c) {
+			current = append(current, c)
+		}
+	}
+	return current
+}
+
+// answering looks up a random key, and returns some of the other members that answered.
 func (n *Node) answering(ctx context.Context) []Contact {
 	lookup := n.driver.Lookup(ctx, dht.Query{Key: record.ProvidersOf([]byte(rand.Text())), Explain: true}, nil)
 	var members []invitee
@@ -73,11 +116,7 @@ func (n *Node) answering(ctx context.Context) []Contact {
 		}
 	})
 	mathrand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	if len(members) == 0 {
-		given := slices.DeleteFunc(slices.Clone(n.network.Peers), func(c Contact) bool { return c.Key == n.key })
-		return n.withRemembered(given)
-	}
-	return withNames(choosePeers(members), n.network.Peers)
+	return withNames(choosePeers(members), n.Network().Peers)
 }
 
 // withRemembered adds some members that n has known to the peers that it was given, who may have left long ago. A
@@ -138,17 +177,32 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 		if err == nil && namesNoMachine(c.Host) {
 			err = fmt.Errorf("%s is no machine's address; give the one at which others reach this node", c.Host)
 		}
+		if ip, _ := netip.ParseAddr(c.Host); err == nil && n.driver.HasLeft(ip) {
+			err = fmt.Errorf("this machine is no longer at %s; give the host at which others reach it now", c.Host)
+		}
 		return []Contact{c}, err
 	case status.Role == Serving || status.Role == CatchingUp:
-		addrs = status.Addresses
-		if alone && n.mayHaveMoved(status) {
+		addrs = slices.DeleteFunc(slices.Clone(status.Addresses), n.hasLeft)
+		if len(addrs) < len(status.Addresses) {
+			addrs = append(addrs, n.unconfirmed()...) // Nobody has reached it at its new address yet.
+		} else if alone && n.mayHaveMoved(status) {
 			return nil, fmt.Errorf("no peer has reached this node since it started, so it cannot tell whether "+
 				"it is still at %v, which is not this machine's address; give its host", addrs[0])
 		}
 	case alone:
-		addrs = append([]netip.AddrPort{status.Mapping.External}, n.unhidden()...)
+		addrs = n.unconfirmed()
 	}
 	return n.contactsAt(addrs), nil
+}
+
+func (n *Node) hasLeft(a netip.AddrPort) bool { return n.driver.HasLeft(a.Addr()) }
+
+// unconfirmed returns where the router and the machine say that n is.
+func (n *Node) unconfirmed() (addrs []netip.AddrPort) {
+	if m := n.driver.Mapping(); m.External.IsValid() && !routes.MayBeHidden(m.Internal) {
+		addrs = append(addrs, m.External) // The router was asked some time ago, and a VPN may have come up since.
+	}
+	return append(addrs, n.unhidden()...)
 }
 
 // unhidden returns the machine's addresses, but for those that a VPN may be hiding. Any will do that the user has
@@ -156,7 +210,7 @@ func (n *Node) ownContacts(status Status, host string, alone bool) (own []Contac
 func (n *Node) unhidden() []netip.AddrPort {
 	isChosen := n.network.Private || n.device != "" || !n.addr.Addr().IsUnspecified()
 	return slices.DeleteFunc(slices.Clone(n.local()), func(own netip.AddrPort) bool {
-		return !isChosen && udp.IsBypassed(own.Addr())
+		return !isChosen && routes.MayBeHidden(own.Addr())
 	})
 }
 

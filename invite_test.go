@@ -42,3 +42,15 @@ func TestANodeThatMayHaveMovedAsksForItsHostAndGivesNoAddressAway(t *testing.T) 
 		t.Errorf("a node that nobody has reached names %v (%v)", own, err)
 	}
 }
+
+func TestALinkHasAFounderWhereItNowAnswers(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Network: NewDevnet()})
+	at := func(key PeerKey, host string) Contact { return Contact{Key: key, Host: host, Port: 7500} }
+	moved, silent := PeerKey{1}, PeerKey{2}
+	given := []Contact{at(moved, "192.0.2.1"), at(moved, "example.org"), at(silent, "192.0.2.2"), at(n.key, "192.0.2.3")}
+	live := []Contact{at(moved, "2001:db8::1"), at(moved, "192.0.2.11"), at(n.key, "192.0.2.13")}
+	if got, want := n.withoutMoved(given, live, Serving), []Contact{live[1], given[1], given[2], live[2]}; !slices.Equal(got, want) {
+		t.Errorf("it has %v, want %v", got, want)
+	}
+}

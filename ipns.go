@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/driver"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/ipns"
 	"github.com/lanternway/lanternway/internal/record"
@@ -22,6 +23,10 @@ var ErrSuperseded = errors.New("the name has a newer record")
 // that key and has not expired. Its sequence number is no lower than any that n has seen, across restarts too.
 func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 	copies, doubt := n.copiesOf(ctx, name)
+	var unconfirmed []Record
+	if e, ok := errors.AsType[*UnsettledError](doubt); ok {
+		unconfirmed, e.Unconfirmed = e.Unconfirmed, nil
+	}
 	// If the holders who answer have shown all that they have, one survivor must be enough, as for any other record.
 	if doubt != nil && !errors.Is(doubt, dht.ErrUnsure) {
 		return nil, doubt
@@ -33,10 +38,15 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 			newest, encoded = version, []byte(value)
 		}
 	}
-	if encoded == nil {
+	// An unconfirmed copy is never returned, but it can show that the newest of the others is out of date.
+	isNewer := func(r Record) bool {
+		version, err := n.readIPNS(name, r.Value)
+		return err == nil && version.Compare(newest) > 0
+	}
+	if encoded == nil || slices.ContainsFunc(unconfirmed, isNewer) {
 		return nil, cmp.Or(doubt, ErrNotFound)
 	}
-	switch err := n.markIPNS(name, newest); {
+	switch err := n.markIPNS(name, newest, driver.IsGuest(ctx)); {
 	case errors.Is(err, ErrSuperseded):
 		return nil, cmp.Or(doubt, fmt.Errorf("%w: %w", ErrNotFound, err))
 	case err != nil:
@@ -53,8 +63,8 @@ func (n *Node) copiesOf(ctx context.Context, name identity.Key) (map[string]bool
 	defer cancel()
 	copies, q := map[string]bool{}, Query{Limit: MaxLimit}
 	for within := ctx; ; within = later {
-		answer, err := n.find(within, record.NameOf(name), q)
-		if err != nil && within.Err() != nil && ctx.Err() == nil {
+		answer, err := n.find(within, q, record.NameOf(name))
+		if within == later && errors.Is(err, context.DeadlineExceeded) {
 			err = fmt.Errorf("%w: the name has more copies than could be read", ErrTimedOut)
 		}
 		if err != nil {
@@ -77,7 +87,7 @@ func (n *Node) AcceptIPNS(name [32]byte, encoded []byte) error {
 	if err != nil {
 		return invalid(err)
 	}
-	return n.markIPNS(name, version)
+	return n.markIPNS(name, version, false)
 }
 
 func (n *Node) readIPNS(name identity.Key, encoded string) (ipns.Record, error) {
@@ -88,9 +98,12 @@ func (n *Node) readIPNS(name identity.Key, encoded string) (ipns.Record, error) 
 	return version, err
 }
 
-func (n *Node) markIPNS(name identity.Key, version ipns.Record) error {
+func (n *Node) markIPNS(name identity.Key, version ipns.Record, forGuest bool) error {
 	if n.closed.Load() {
 		return ErrClosed
+	}
+	if forGuest && !n.sequences.HasRoomForGuest(name.String()) {
+		return nil
 	}
 	switch highest, err := n.sequences.Raise(name.String(), version.Sequence, n.Now()); {
 	case err != nil:

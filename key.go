@@ -58,6 +58,18 @@ func KeyOf(r io.Reader) (Key, error) {
 	return key, nil
 }
 
+// KeyFromSHA256 returns the key of the content that has a digest.
+func KeyFromSHA256(digest [sha256.Size]byte) Key {
+	key, _ := digestKey(digest[:]) // It has the length of one.
+	return key
+}
+
+// SHA256 returns k's digest, if it is one of SHA-256.
+func (k Key) SHA256() (digest [sha256.Size]byte, ok bool) {
+	copy(digest[:], k.multihash[max(len(k.multihash)-sha256.Size, 0):])
+	return digest, k == KeyFromSHA256(digest)
+}
+
 // Multihash returns k as a multihash in binary form.
 func (k Key) Multihash() []byte { return []byte(k.multihash) }
 

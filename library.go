@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -19,7 +20,10 @@ const maxName = 4096
 //
 // A key may be named before it is provided. The names of keys that n does not provide
 // are forgotten when some thousands of them have gathered.
-func (n *Node) SetNames(names map[Key]string) error {
+func (n *Node) SetNames(names map[Key]string) error { return n.keepTexts(n.names, names) }
+
+// keepTexts writes down a text for each of some keys.
+func (n *Node) keepTexts(file *files.Names, names map[Key]string) error {
 	if n.closed.Load() {
 		return ErrClosed
 	}
@@ -34,20 +38,20 @@ func (n *Node) SetNames(names map[Key]string) error {
 	// The limit is on each step, of this call or of one before it, since a million names take longer than that on a
 	// sound disk. It counts ticks, so a time in which the process does not run counts as one.
 	written, ticks := make(chan error, 1), time.Tick(time.Second)
-	steps, idle := n.names.Steps(), time.Duration(0)
+	steps, idle := file.Steps(), time.Duration(0)
 	for turn := n.naming; ; {
 		select {
 		case turn <- struct{}{}:
 			turn = nil
 			go func() {
-				written <- n.writeNames(byText)
+				written <- n.writeNames(file, byText)
 				<-n.naming
 			}()
 		case err := <-written:
 			return err
 		case <-ticks:
 			idle += time.Second
-			if now := n.names.Steps(); now != steps {
+			if now := file.Steps(); now != steps {
 				steps, idle = now, 0
 			}
 			if idle >= dht.LookupTime {
@@ -60,8 +64,8 @@ func (n *Node) SetNames(names map[Key]string) error {
 // namesPerWrite is how many names share a sync.
 const namesPerWrite = 1000
 
-func (n *Node) writeNames(names map[string]string) error {
-	err := n.names.Trim(n.Summary().Published, func(text string) (needed bool) {
+func (n *Node) writeNames(file *files.Names, names map[string]string) error {
+	err := file.Trim(n.Summary().Published, func(text string) (needed bool) {
 		key, _ := ParseKey(text)
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))
@@ -69,25 +73,25 @@ func (n *Node) writeNames(names map[string]string) error {
 		})
 		return needed
 	})
-	if err := errors.Join(err, n.addNames(names)); err != nil {
+	if err := errors.Join(err, addNames(file, names)); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
 }
 
-func (n *Node) addNames(names map[string]string) error {
+func addNames(file *files.Names, names map[string]string) error {
 	batch := map[string]string{}
 	for key, name := range names {
 		batch[key] = name
 		if len(batch) < namesPerWrite {
 			continue
 		}
-		if err := n.names.Add(batch); err != nil {
+		if err := file.Add(batch); err != nil {
 			return err
 		}
 		clear(batch)
 	}
-	return n.names.Add(batch)
+	return file.Add(batch)
 }
 
 // A Library is a page of what a node provides.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	mathrand "math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/driver"
@@ -27,6 +28,10 @@ type LightConfig struct {
 	Listen      string
 	Interface   string
 	ClockOffset time.Duration
+	// Via, if set, has the URLs of at most 8 public gateways to ask in place of the members, through the proxy that the
+	// environment names, if any. No datagram is then sent. Each record is verified, and the answer is the newest if one
+	// gateway is honest. Without Via, the Network's gateways are asked when no member answers.
+	Via []string
 }
 
 // A LightClient looks up records without minting an identity or listing the members, and sends nothing
@@ -37,8 +42,15 @@ type LightClient struct{ node *Node }
 
 // OpenLight returns a light client at once, without a word to the network. Only one at a time can use a folder.
 func OpenLight(cfg LightConfig) (*LightClient, error) {
+	if err := files.CheckGateways(cfg.Via); err != nil {
+		return nil, invalid(err)
+	}
+	if len(cfg.Via) > 0 {
+		cfg.Listen = "127.0.0.1:0"
+	}
 	return Config{
 		Dir: cfg.Dir, Network: cfg.Network, Bootstrap: cfg.Bootstrap, Interface: cfg.Interface, ClockOffset: cfg.ClockOffset,
+		via: slices.Clone(cfg.Via),
 	}.openLight(cmp.Or(cfg.Listen, ":0"), nil)
 }
 
@@ -46,7 +58,7 @@ func OpenLight(cfg LightConfig) (*LightClient, error) {
 func (cfg Config) openLight(listen string, lent *store.Store) (*LightClient, error) {
 	node, err := Start(context.Background(), Config{
 		Dir: cfg.Dir, Network: cfg.Network, Bootstrap: cfg.Bootstrap, Interface: cfg.Interface, ClockOffset: cfg.ClockOffset,
-		Listen: listen, UploadCap: cfg.UploadCap, light: true, lent: lent,
+		Listen: listen, UploadCap: cfg.UploadCap, light: true, lent: lent, via: cfg.via,
 	})
 	if err != nil {
 		return nil, err
@@ -120,7 +132,11 @@ func (cfg Config) openStore() (*store.Store, driver.Disk, error) {
 	if cfg.lent != nil {
 		return cfg.lent, lentStore{cfg.lent}, nil
 	}
-	disk, err := store.Open(cfg.Dir)
+	open := store.Open
+	if cfg.light {
+		open = store.OpenUnsealed
+	}
+	disk, err := open(cfg.Dir)
 	return disk, disk, err
 }
 

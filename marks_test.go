@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -28,7 +28,7 @@ func TestANodeThatHasSeenMoreThanItHasMemoryForStillFindsOlderRecords(t *testing
 	s, err := store.Open(cfg.Dir)
 	check(t, err)
 	// They are in the form of protocol 2, so this is also a test of an upgrade.
-	now, marks := record.Millis(time.Now()), make([]dht.Entry, query.MaxMarks+1)
+	now, marks := record.Millis(time.Now()), make([]dht.Entry, marks.MaxInMemory+1)
 	for i := range marks {
 		value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, now+uint64(i/100)), uint64(i+1))
 		marks[i] = dht.Entry{Shelf: disk.Marks, Key: rand.Text()[:16], Value: string(value)}

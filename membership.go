@@ -97,6 +97,7 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
 			defer cfg.lookUpMeanwhile(joined, disk)()
 			self, err = mint(ctx, network, cfg.Minting)
+			self.Unused = len(cfg.Bootstrap)+len(network.Bootstrap)+len(network.Peers) == 0
 		}
 	case err != nil:
 		err = withFolderAdvice(err)

@@ -38,6 +38,9 @@ type Network struct {
 	Counted time.Time
 	// Inviter is the one of Peers who chose the others, if any. A newcomer who reaches it accepts that the network has shrunk.
 	Inviter PeerKey
+	// Gateways are the URLs of at most 8 public gateways. A node or a light client looks up through all of them when no
+	// peer answers it by UDP. They need not be trusted, but they learn who asks for which key.
+	Gateways []string
 
 	unknown map[string]any
 }
@@ -86,7 +89,10 @@ func LoadNetwork(linkOrPath string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private, f.Bootstrap, f.Peers, f.Members, f.Counted, f.Inviter, f.Unknown}, nil
+	return &Network{
+		f.Name, f.Puzzle, f.Raises, f.MaxLifetime, f.SubnetLimit, f.Private,
+		f.Bootstrap, f.Peers, f.Members, f.Counted, f.Inviter, f.Gateways, f.Unknown,
+	}, nil
 }
 
 // Link returns all of n on one line, for [LoadNetwork] or the command "lanternway node".
@@ -125,5 +131,5 @@ func (n *Network) ID() string { return n.file().ID().String() }
 func (n *Network) file() files.Network {
 	return files.Network{Bootstrap: n.Bootstrap, Peers: n.Peers, Members: n.Members, Counted: n.Counted, Inviter: n.Inviter, Unknown: n.unknown, Rules: network.Rules{
 		Name: n.Name, Puzzle: n.Puzzle, Raises: n.Raises, MaxLifetime: n.MaxLifetime, SubnetLimit: n.SubnetLimit, Private: n.Private,
-	}}
+	}, Gateways: n.Gateways}
 }

@@ -59,7 +59,7 @@ func (n *Node) FindPointer(ctx context.Context, owner PeerKey, label string, q Q
 	if err != nil {
 		return Answer{}, err
 	}
-	return n.find(ctx, record.PointerOf(owner, label), q)
+	return n.find(ctx, q, record.PointerOf(owner, label))
 }
 
 // IsPointer reports whether r is a version of its owner's pointer with the given label.
@@ -104,6 +104,12 @@ func (n *Node) point(ctx context.Context, label string, in dht.Intent) (Saved, e
 	}
 	in.Key, in.Label = record.PointerOf(n.key, label), []byte(label)
 	return n.say(ctx, in)
+}
+
+// CheckLabel says why a text cannot be a pointer's label, if it cannot.
+func CheckLabel(label string) error {
+	_, err := parseLabel(label)
+	return err
 }
 
 // parseLabel returns a label in its normal form, since keyboards differ in how they write an accent.

@@ -36,7 +36,8 @@ type Offer struct {
 // Saved is a record, with the receipts that show it to be saved.
 type Saved struct {
 	Record
-	// With [ErrObstructed] there are Receipts too, from the key's other homes.
+	// With [ErrObstructed] there are Receipts too, from the key's other homes. A library's record that went with others
+	// has those of all its signers, the closest first.
 	Receipts []Receipt
 	// Cost is what the node had sent and received for the publish when it ended.
 	// It is set even if the publish failed.
@@ -154,6 +155,7 @@ func (n *Node) publish(ctx context.Context, key Key, in dht.Intent) (saved Saved
 
 func (n *Node) say(ctx context.Context, in dht.Intent) (saved Saved, err error) {
 	result := n.driver.Publish(ctx, in)
+	n.generations.outdate(in.Key) // Even one that is not saved may be found.
 	saved.Cost, saved.Attacked = Traffic(result.Cost), result.Attacked
 	if len(result.Records) > 0 {
 		saved.Record = recordFrom(result.Records[0])

@@ -3,13 +3,12 @@ package lanternway
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/intro"
 	"github.com/lanternway/lanternway/internal/dht/presence"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -36,6 +35,9 @@ const (
 	TheirRouterChangesPorts Obstacle = "their-router-changes-ports"
 	OurRouterChangesPorts   Obstacle = "our-router-changes-ports"
 	NoCommonIPVersion       Obstacle = "no-common-ip-version"
+	// NothingToIntroduce means that the owner is behind a router, and that its record is of no program that could be
+	// told to dial.
+	NothingToIntroduce Obstacle = "nothing-to-introduce"
 	// IntroductionFailed means that the last one did, within ten minutes. Another may be tried.
 	IntroductionFailed Obstacle = "introduction-failed"
 )
@@ -50,6 +52,9 @@ func (o Obstacle) Advice() string {
 		return "their router changes ports and yours lets no stranger in" + forward
 	case OurRouterChangesPorts:
 		return "your router changes ports and theirs lets no stranger in" + forward
+	case NothingToIntroduce:
+		return "their router lets no stranger in, and this record is of no program that could be told to dial; " +
+			"on their router, turn on UPnP or forward the program's port and the node's"
 	case IntroductionFailed:
 		return "the last introduction did not get through" + forward
 	case NoCommonIPVersion:
@@ -67,9 +72,7 @@ var (
 )
 
 // judgeReach sets the Reach of the owners who are online, and ranks the records.
-func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
-	var ours wire.Heartbeat
-	n.driver.Inspect(func(p *dht.Peer, _ time.Time) { ours = p.Whereabouts() })
+func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats, ours wire.Heartbeat) {
 	for i := range records {
 		r := &records[i]
 		reach, _ := intro.Judge(ours, heartbeats[r.Owner])
@@ -78,6 +81,8 @@ func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
 		case r.Owner == n.key:
 			r.Reach = Direct
 		case reach != intro.Direct && r.isHostedElsewhere(heartbeats[r.Owner]):
+		case reaches[reach] == ByIntroduction && !r.canDial():
+			r.Reach, r.Obstacle = Unreachable, NothingToIntroduce
 		case reach.Hopeless():
 			r.Reach, r.Obstacle = Unreachable, obstacles[reach]
 		case reaches[reach] == ByIntroduction && n.unanswered.has(r.Owner):
@@ -87,6 +92,20 @@ func (n *Node) judgeReach(records []Record, heartbeats presence.Heartbeats) {
 		}
 	}
 	rank(records)
+}
+
+// canDial reports whether r is of a program that an introduction can have dial: one that the tracker or the router
+// speaks for, or one with a UDP port of its own, which may follow [Node.Callers].
+func (r Record) canDial() bool {
+	isUDP := func(a multiaddr.Multiaddr) bool { return len(a) > 1 && a[1].Code() == multiaddr.P_UDP }
+	signed, err := record.Parse(string(r.Signed))
+	if err != nil || signed.Key().Kind != record.Provider {
+		return true // An address record stands for all of its node's programs.
+	}
+	return slices.ContainsFunc(signed.Claims(), func(c record.Claim) bool {
+		isProgram := c.Writer == record.Tracker || c.Writer == record.Router
+		return !c.Ended() && (isProgram || slices.ContainsFunc(multiaddrsFrom(c.Addresses), isUDP))
+	})
 }
 
 // isHostedElsewhere reports whether r has only URLs that are not at its owner's IPs, of which its router says nothing.

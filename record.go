@@ -29,6 +29,8 @@ type Record struct {
 	Value string
 	// Signed is the record as its owner signed it. See [ParseRecord].
 	Signed []byte
+	// Heartbeat is the one that has those newer IPs, as its owner signed it, or nil.
+	Heartbeat []byte
 	// Presence is set in the answer to a Query that has Online.
 	Presence Presence
 	// Reach is set along with it for an owner who is online, if it is known. Obstacle says why one is Unreachable.
@@ -43,7 +45,7 @@ type Presence string
 const (
 	Online  Presence = "online"
 	Offline Presence = "offline"
-	Unknown Presence = "unknown" // It could not be learned in time.
+	Unknown Presence = "unknown" // It could not be learned in time, or the record has a public tracker's visitors.
 )
 
 // ParseRecord checks that signed is a record that its owner issued in the given
@@ -99,7 +101,7 @@ func (n *Node) foundRecord(r record.Record) Record {
 
 func multiaddrsFrom(binary [][]byte) (addresses []multiaddr.Multiaddr) {
 	for _, b := range binary {
-		if a, err := multiaddr.NewMultiaddrBytes(b); err == nil {
+		if a, err := multiaddr.NewMultiaddrBytes(record.Shown(b)); err == nil {
 			addresses = append(addresses, a)
 		}
 	}

@@ -1,10 +1,13 @@
 package lanternway
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	members "github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -13,8 +16,11 @@ import (
 // Status is how a node is doing.
 type Status struct {
 	Role Role
-	// Addresses are how other peers see the node, at most one for each IP version.
+	// Addresses are how other peers see the node, at most one for each IP version. The port is 0 behind a router that
+	// changes ports.
 	Addresses []netip.AddrPort
+	// Moved says that the machine or its router has given one of those up, and no peer has been heard for a while.
+	Moved bool
 	// Mapping is what the router last said. It is zero if it has not been asked.
 	Mapping Mapping
 	// UploadCap is in bytes a second, or 0 if there is none.
@@ -35,6 +41,8 @@ type Status struct {
 	Silent, Listed int
 	// Unheard is for how long no other peer has answered.
 	Unheard time.Duration
+	// ViaGateways says that lookups go through the network's gateways for that reason.
+	ViaGateways bool
 	// Unanswered is the part of that in which the node has asked for a sign of life, as it does while Status is called.
 	Unanswered time.Duration
 	// Held counts the live records held for others. HeldBytes also has those
@@ -48,6 +56,13 @@ type Status struct {
 	Published, Unsaved int
 	// Lapsed counts those of the unsaved that have expired while they wait to be renewed.
 	Lapsed int
+	// Waiting counts those of the lapsed that are not renewed because the data folder is a copy, and members who have not
+	// answered may hold later versions. Missing counts a backup's offers that the node seems to have withdrawn since.
+	Waiting, Missing int
+	// TwinSeen is when another machine last signed with this node's identity, or zero if none has lately.
+	// TwinAddress is where that was, if its records have said so.
+	TwinSeen    time.Time
+	TwinAddress netip.Addr
 	// Queued counts the records and withdrawals that the node has yet to save, to confirm or to
 	// renew, and is at work on.
 	Queued int
@@ -67,8 +82,8 @@ type Status struct {
 	Introduction Introduction
 	// Overload is what has kept the node from doing all that it is asked in the last few seconds, if anything.
 	Overload Overload
-	// StoreLost says that the node has begun without its store, or elsewhere with one from when it was alone.
-	// It has yet to find a member who has its records.
+	// StoreLost says that the node may lack its community's records, so keys without records time out. It has begun
+	// without its store, or on a copy from when it was the only member, or has joined only such nodes.
 	StoreLost bool
 	// DiskErr is why the node takes no new records or cannot give some, if its disk is the reason.
 	DiskErr error
@@ -129,17 +144,24 @@ func (n *Node) Status() Status {
 		s, behindRouters, lost = p.Status(now), p.BehindRouters(), p.Lost()
 		listed, silent = p.Attendance()
 	})
+	s.Counters = n.driver.WithShards(s.Counters)
 	status := Status{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Owned, Unsaved: s.Unsaved, Lapsed: s.Lapsed,
+		Waiting: s.Waiting, Missing: s.Missing,
+		TwinSeen: s.Twin.Signed, TwinAddress: cmp.Or(s.Twin.IPs[0], s.Twin.IPs[1]).Addr(),
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
 		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed, StoreLost: lost,
-		BootstrapPeers: n.bootstrapPeers, ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
+		BootstrapPeers: len(n.bootstrap()), ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,
 		Mapping: n.driver.Mapping(), UploadCap: n.uploadCap.get(), BehindRouters: behindRouters, ClockDoubted: s.ClockDoubted,
-		Unanswered: n.driver.AskedInVain(),
-		Unsent:     n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
+		Unanswered: n.driver.AskedInVain(), ViaGateways: n.usesGateways(),
+		Unsent: n.driver.Unsent(), PuzzleChecks: s.PuzzleChecks, SignatureChecks: s.SignatureChecks,
+	}
+	status.Moved = s.Unheard > rpc.RipeAfter && slices.ContainsFunc(s.Addresses, n.hasLeft)
+	if status.Unanswered > 0 {
+		n.health.doubt(lookup.NoPeers)
 	}
 	for purpose, sent := range s.Sent {
 		status.Sent[wire.Purpose(purpose).String()] = Traffic(sent)

@@ -15,6 +15,7 @@ type Summary struct {
 	Uptime    time.Duration
 
 	Published, Unsaved, Queued int
+	UploadCap                  int
 }
 
 // Summary is cheap enough to call for every request. Status counts all that the node
@@ -25,5 +26,6 @@ func (n *Node) Summary() Summary {
 	return Summary{
 		Role: Role(s.Role.String()), Addresses: s.Addresses, Overload: Overload(s.Overload.String()),
 		Uptime: time.Since(n.started), Published: s.Owned, Unsaved: s.Unsaved, Queued: s.Queued,
+		UploadCap: n.uploadCap.get(),
 	}
 }

@@ -13,7 +13,7 @@ func TestASummaryAgreesWithTheStatus(t *testing.T) {
 		got, s := n.Summary(), n.Status()
 		want := Summary{
 			Role: Serving, Addresses: s.Addresses, Overload: s.Overload, Uptime: got.Uptime,
-			Published: 2, Unsaved: s.Unsaved, Queued: s.Queued,
+			Published: 2, Unsaved: s.Unsaved, Queued: s.Queued, UploadCap: s.UploadCap,
 		}
 		return reflect.DeepEqual(got, want) && len(got.Addresses) > 0 && got.Uptime > 0
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/watching"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -25,8 +26,9 @@ const busyRetry = 30 * time.Second
 // within two seconds. Changes in quick succession, or while the caller is busy, show as one. That an owner goes
 // online or offline is no change.
 //
-// An error that is [ErrTimedOut] says that lookups are failing. The watch goes on, and yields the next page that it
-// gets, changed or not. Any other error is the last thing that it yields. It ends without one when ctx does.
+// An error that is [ErrTimedOut] says that lookups are failing. It is an [*UnsettledError], and comes again whenever
+// its unconfirmed records change. The watch goes on, and yields the next page that it gets, changed or not.
+// Any other error is the last thing that it yields. It ends without one when ctx does.
 //
 // q must have no Cursor, no Early, and no Limit above [DefaultLimit]. All of a node's watches together cost under
 // 1 kB a second while nothing changes.
@@ -86,29 +88,34 @@ func (w watch) follow(ctx context.Context, yield func(Answer, error) bool) error
 	}
 	hints, stop := w.driver.Watch(w.keys)
 	defer stop()
-	var shown *Answer
+	// shown is the last page that the caller has had, or warned has the unconfirmed records of its last time-out.
+	var shown, warned *Answer
 	var retry time.Duration
-	for warned := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		reblocked := w.reblocked.next()
 		page, err := w.look(ctx, hints)
 		retry = watching.Retry(retry)
 		if errors.Is(err, ErrDisk) || (errors.Is(err, ErrBusy) && retry > busyRetry) {
-			retry, err = min(retry, busyRetry), fmt.Errorf("%w: %w", ErrTimedOut, err)
+			retry, err = min(retry, busyRetry), unsettled(fmt.Errorf("%w: %w", ErrTimedOut, err), lookup.Overloaded)
 		}
 		var refused refusedWatch
+		unconfirmed := Answer{Records: slices.Clone(Unconfirmed(err))}
 		switch {
 		case errors.As(err, &refused), ctx.Err() != nil:
 			return err
 		case err == nil:
 			retry = 0
+			if page.ViaGateways {
+				retry = gatewayPoll // No holder can tell this node of a change.
+			}
 			if shown == nil || !samePage(*shown, page) {
-				shown, warned = &Answer{Records: slices.Clone(page.Records), Next: page.Next}, false
+				shown, warned = &Answer{Records: slices.Clone(page.Records), Next: page.Next}, nil
 				if !yield(page, nil) {
 					return nil
 				}
 			}
-		case errors.Is(err, ErrTimedOut) && !warned:
-			shown, warned = nil, true
+		case errors.Is(err, ErrTimedOut) && (warned == nil || !samePage(*warned, unconfirmed)):
+			shown, warned = nil, &unconfirmed
 			if !yield(page, err) {
 				return nil
 			}

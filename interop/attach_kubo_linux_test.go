@@ -72,3 +72,29 @@ func settingsIn(t *testing.T, config string) string {
 	prune(all)
 	return fmt.Sprint(all)
 }
+
+// aFileInAFolderIsFound has a Kubo with a password on its RPC API, which the node needs in order to list folders.
+func aFileInAFolderIsFound(t *testing.T, internet *testbed.Internet) {
+	h, ipfs := join(t, internet), tool(t, "ipfs")
+	h.Run(ipfs, "init", "--profile=autoconf-off")
+	h.Run(ipfs, "config", "--json", "Discovery.MDNS.Enabled", "false")
+	h.Run(ipfs, "config", "--json", "API.Authorizations", `{"me": {"AuthSecret": "sesame", "AllowedPaths": ["/api/v0"]}}`)
+	before := h.Run(ipfs, "config", "API")
+	attachKubo(t, internet, h)
+	attachKubo(t, internet, h, "--undo")
+	if after := h.Run(ipfs, "config", "API"); after != before {
+		t.Errorf("the RPC API had %s, and after --undo has %s", before, after)
+	}
+	attachKubo(t, internet, h)
+	h.Start(ipfs, "daemon")
+	h.Run("sh", "-ec", "mkdir -p album/side; echo a > album/side/song; echo b > single")
+	testbed.Eventually(t, "Kubo runs", func() bool {
+		// A command that comes before the daemon has written this file takes the lock that the daemon needs.
+		_, err := h.Try("sh", "-c", `test -e "$HOME/.ipfs/api" && "$0" --api-auth=sesame swarm peers`, ipfs)
+		return err == nil
+	})
+	added := h.Run(ipfs, "--api-auth=sesame", "add", "--recursive", "--quiet", "album", "single")
+	for cid := range strings.FieldsSeq(added) {
+		awaitFound(t, internet, cid, "/ip4/")
+	}
+}

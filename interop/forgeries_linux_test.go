@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -73,4 +74,45 @@ func forgeries(program string, port int) story {
 			}
 		}
 	}
+}
+
+// onlyUTP has a client that refuses the node's handshakes by TCP, with encryption required and then forbidden.
+func onlyUTP(t *testing.T, internet *testbed.Internet) {
+	h := newHome(t, internet)
+	for _, encryption := range []string{"1", "2"} {
+		settings := url.Values{"json": {`{"bittorrent_protocol": 2, "encryption": ` + encryption + `}`}}
+		if _, err := h.webUI.PostForm(webUI+"app/setPreferences", settings); err != nil {
+			t.Fatal(err)
+		}
+		m := makeTorrent("by uTP "+encryption, version1, announceURL)
+		h.seed(m)
+		h.finds(m.hash(), h)
+	}
+}
+
+// forgeryOfANamedTorrent has a qBittorrent that has never shaken hands with the node announce a hash that has a name.
+// Only the reason that it gives by uTP shows that it does not refuse all handshakes.
+func forgeryOfANamedTorrent(t *testing.T, internet *testbed.Internet) {
+	h, removed := newHome(t, internet), makeTorrent("removed", version1, "")
+	key, _ := lanternway.ParseKey(removed.hash())
+	if err := h.API.SetNames(t.Context(), map[lanternway.Key]string{key: removed.name}); err != nil {
+		t.Fatal(err)
+	}
+	var listener net.Listener
+	var err error
+	if h.Do(func() { listener, err = net.Listen("tcp", "127.0.0.1:6969") }); err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	hash, _ := hex.DecodeString(removed.hash())
+	query := url.Values{"info_hash": {string(hash)}, "port": {"6881"}, "event": {"started"}, "left": {"0"}, "key": {"1"}}
+	go http.Serve(listener, http.RedirectHandler(announceURL+"?"+query.Encode(), http.StatusFound))
+	h.open("", makeTorrent("a stranger's", version1, "http://127.0.0.1:6969/announce"))
+	timed(t, "the announce is refused", func() bool {
+		if page, _ := h.API.Library(t.Context(), ""); page.Total > 0 {
+			t.Fatal("the removed torrent is published")
+		}
+		status, _ := h.API.Status(t.Context())
+		return len(status.Refusals) > 0 && strings.Contains(status.Refusals[0].Last, "forged")
+	})
 }

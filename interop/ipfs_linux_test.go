@@ -131,6 +131,14 @@ func startKubo(t *testing.T, h *testbed.Node, settings ...string) (stop func()) 
 	}
 }
 
+// confirmKubo waits until Kubo is withheld because its machine has a tunnel, and confirms it at any address.
+func confirmKubo(t *testing.T, internet *testbed.Internet, h *testbed.Node) {
+	testbed.Eventually(t, "Kubo is withheld", func() bool {
+		return strings.Contains(h.Run(internet.Program, "confirm", "--json"), `"tunnel"`)
+	})
+	h.Run(internet.Program, "confirm", "kubo", "any")
+}
+
 // follows waits until a reader finds Kubo under cid, with an address.
 func follows(t *testing.T, internet *testbed.Internet, cid, what string) {
 	testbed.Eventually(t, what, func() bool { return hasAddress(internet, cid) })
@@ -147,9 +155,11 @@ func kuboKeepsItsLAN(t *testing.T, internet *testbed.Internet) {
 	h.Run("ip", "route", "replace", "default", "dev", "eth0")
 	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/<node>/tcp/4001"]`)
 	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
+	confirmKubo(t, internet, h)
 	follows(t, internet, cid, "the file is found")
 	stop()
 	h.Run("ip", "route", "replace", "default", "dev", "tun0")
+	confirmKubo(t, internet, h)
 	h.Run("ip", "-6", "route", "add", "unreachable", "2001:db8::1/128") // Otherwise eth0 is still the way out in IPv6.
 	time.Sleep(20 * time.Second)
 	follows(t, internet, cid, "it still has its address")
@@ -159,7 +169,7 @@ func kuboOnTwoLinks(t *testing.T, internet *testbed.Internet) {
 	r := newRouter(t, internet)
 	h := internet.StartNode(r.newHost(2))
 	h.Await(lanternway.Client)
-	prepareKuboAndVPN(t, h)
+	prepareKubo(t, h)
 	h.Plug(r.lan, "wlan0", "192.168.1.3/24")
 	stop := startKubo(t, h, "Addresses.Swarm", `["/ip4/192.168.1.2/tcp/4001", "/ip4/192.168.1.3/tcp/4001"]`)
 	cid := h.Run(tool(t, "ipfs"), "add", "--quieter", "file")
@@ -176,7 +186,9 @@ func kuboOnTwoLinks(t *testing.T, internet *testbed.Internet) {
 // kuboBehindAProxy is in no VPN, and only has its gateway on another interface.
 func kuboBehindAProxy(t *testing.T, internet *testbed.Internet) {
 	ipfs, h := kuboBoundToAVPN(t, internet, "/ip4/127.0.0.1/tcp/4001", "Addresses.Announce", `["/ip4/<node>/tcp/443"]`, "Addresses.Gateway", `"/ip4/10.8.0.2/tcp/8080"`)
-	follows(t, internet, h.Run(ipfs, "add", "--quieter", "file"), "the file is found")
+	cid := h.Run(ipfs, "add", "--quieter", "file")
+	confirmKubo(t, internet, h)
+	follows(t, internet, cid, "the file is found")
 }
 
 func kubosRoundWithoutALink(t *testing.T, internet *testbed.Internet) {
@@ -185,6 +197,7 @@ func kubosRoundWithoutALink(t *testing.T, internet *testbed.Internet) {
 	h.startNode()
 	h.startKubo("Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
 	key := h.addToKubo()
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 	h.drop()
 	h.expectWithheld("bound", key)

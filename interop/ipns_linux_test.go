@@ -48,7 +48,9 @@ func kubosNameStaysInItsVPN(t *testing.T, internet *testbed.Internet) {
 	h.connect()
 	h.startNode()
 	h.startKubo("Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
-	h.expectAt(h.exit, h.addToKubo())
+	key := h.addToKubo()
+	h.confirm(h.exit)
+	h.expectAt(h.exit, key)
 	h.Try(ipfs, "name", "publish", "--resolve=false", "/ipfs/bafkqaaa")
 
 	reader := internet.Members[0]

@@ -74,6 +74,14 @@ func TestNoLeaks(t *testing.T) {
 		"WireGuard's rules":             wireGuardsRules,
 		"qBittorrent in a VPN":          qBittorrentAlone,
 		"every door checks the way out": waysOut,
+
+		"no tunnel, beside Docker's bridge":   dockersBridge,
+		"a VPN that has gone before any call": vpnGoesBeforeAnyCall,
+		"any address, and then a VPN":         anyThenAVPN,
+		"a VPN for only the members":          vpnForOnlyTheMembers,
+		"IPsec maps no port at home":          ipsecMapsNoPort,
+		"an unknown client's forgery":         unknownClientsForgery,
+		"a PPP VPN beside two lines":          pppBesideTwoLines,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { tell(newVPNHome(t, internet)) }) })
 	}
@@ -103,6 +111,11 @@ func newVPNHome(t *testing.T, internet *testbed.Internet) *vpnHome {
 	h.exit.Plug(h.tunnel, "tun0", "10.8.0.1/24")
 	h.exit.Run("nft", "add rule inet filter forward iifname tun0 accept")
 	h.dig("tun0")
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(h.Try("sh", "-c", "cat .local/share/lanternway/programs.json; $0 confirm; $0 status", internet.Program))
+		}
+	})
 	return h
 }
 
@@ -195,6 +208,21 @@ func (h *vpnHome) expectWithheld(code string, keys ...lanternway.Key) {
 	}
 }
 
+// confirm waits until a program is withheld only because the machine has a tunnel, and runs the command that the node
+// gives for that, which must name r's address and no other.
+func (h *vpnHome) confirm(r *router) {
+	h.t.Helper()
+	var name string
+	timed(h.t, "a program can be confirmed at "+r.ip, func() bool {
+		list, _ := h.API.Programs(h.t.Context())
+		return slices.ContainsFunc(list.Programs, func(p egress.Program) bool {
+			name = p.Name
+			return p.Code == "tunnel" && strings.HasSuffix(p.Fix, fmt.Sprintf(`"lanternway confirm %s %s"`, p.Name, r.ip))
+		})
+	})
+	h.Run(h.internet.Program, "confirm", name, r.ip)
+}
+
 // expectNothingPublished gives a leak some seconds in which to show.
 func (h *vpnHome) expectNothingPublished() {
 	h.t.Helper()
@@ -220,6 +248,7 @@ func (h *vpnHome) addToKubo() lanternway.Key {
 // add gives the program another file, and returns its key if that is to be found once the VPN is back.
 func (h *vpnHome) goThroughDrops(add func() lanternway.Key, whileDown bool) {
 	keys := []lanternway.Key{add()}
+	h.confirm(h.exit)
 	h.expectAt(h.exit, keys...)
 	for _, device := range []string{"tun0", "tun1"} {
 		if h.drop(); whileDown {
@@ -261,6 +290,7 @@ func kuboMovesIntoAVPN(h *vpnHome) {
 	h.startNode()
 	stop := h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
 	earlier, _ := lanternway.ParseKey(h.Run(tool(h.t, "ipfs"), "add", "--quieter", "file"))
+	h.confirm(h.own)
 	h.expectAt(h.own, earlier)
 	stop()
 	startKubo(h.t, h.Node, "Addresses.Swarm", `["/ip4/10.8.0.2/tcp/4001"]`)
@@ -293,6 +323,7 @@ func kuboHasARelayAtHome(h *vpnHome) {
 	h.startKubo("Addresses.Swarm", swarm, "Swarm.RelayClient.StaticRelays", relays, reachability, `"private"`)
 	timed(h.t, "Kubo has a place at the relay", func() bool { return strings.Contains(h.Run(ipfs, "id"), "/p2p-circuit") })
 	key := h.addToKubo()
+	h.confirm(h.exit)
 	timed(h.t, "the file is found, and not at the home", func() bool {
 		found, _ := h.internet.Members[0].API.Find(h.t.Context(), key, api.Query{})
 		return len(found.Records) > 0 && !isAt(found, h.own)
@@ -333,6 +364,7 @@ func vpnComesUp(h *vpnHome) {
 	key := h.hide(hex.EncodeToString([]byte(hash)))
 	h.connect()
 	h.announce("", "--interface=10.8.0.2 'http://10.8.0.2:7500/announce?port=6881&left=0&info_hash="+hash+"'")
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 }
 
@@ -341,6 +373,7 @@ func nodeRestartsOutside(h *vpnHome) {
 	h.startNode()
 	stop := h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
 	key := h.addToKubo()
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 	stop() // All that follows is the node's own doing.
 	h.Stop()
@@ -479,7 +512,7 @@ func nodeLeftOutByMark(h *vpnHome) {
 	h.connectAllBut("65533")
 	h.startNodeAs("65533")
 	h.own.expectFound(h.Node)
-	h.expectWithheld("routed", h.startAria2())
+	h.expectWithheld("tunnel", h.startAria2())
 	h.expectNothingPublished()
 }
 
@@ -491,7 +524,6 @@ func (h *vpnHome) connectAllBut(user string) {
 }
 
 // programsLeftOutByMark has the node in the VPN. Its address would not lead to them, and their dials would show the home.
-// They are withheld as routed, or as marked where the kernel lets only root see their marks.
 func programsLeftOutByMark(h *vpnHome) {
 	h.connectAllBut("{ 0, 65534 }")
 	h.startNodeAs("65533")
@@ -511,6 +543,7 @@ func vpnWithoutAnInterface(h *vpnHome) {
 		ip route add default via 10.8.0.1 src 10.8.0.9 table 220; ip rule add table 220`)
 	h.startNode()
 	key := h.startAria2()
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 	h.drop()
 	h.own.expectFound(h.Node)
@@ -523,21 +556,27 @@ func vpnWithoutReservedRanges(h *vpnHome) {
 	h.connect()
 	h.startNode()
 	key := h.startAria2()
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 	h.drop()
 	h.own.expectFound(h.Node)
 	h.expectWithheld("left-vpn", key)
 }
 
-// clientLeftOutByMark has the node in the VPN, whose address does not lead to the client. The node is root, and so
-// can tell that client from another.
+// clientLeftOutByMark has the node in the VPN, whose address does not lead to the client. To confirm another
+// program does not publish it.
 func clientLeftOutByMark(h *vpnHome) {
 	h.connectAllBut("65534")
 	h.startNode()
-	h.expectWithheld("routed", h.startAria2())
+	left := h.startAria2()
+	h.expectWithheld("tunnel", left)
 	h.expectNothingPublished()
 	h.startKubo("Addresses.Swarm", `["/ip4/0.0.0.0/tcp/4001"]`)
-	h.expectAt(h.exit, h.addToKubo())
+	key := h.addToKubo()
+	timed(h.t, "Kubo has called", func() bool { return strings.Contains(h.Run(h.internet.Program, "confirm"), "kubo") })
+	h.Run(h.internet.Program, "confirm", "kubo", h.exit.ip)
+	h.expectAt(h.exit, key)
+	h.expectWithheld("tunnel", left)
 }
 
 // startNodeAs starts the node as a user who may look into no other's processes, as the Debian service's may not.
@@ -567,6 +606,7 @@ func nodeWithoutPrivileges(h *vpnHome) {
 
 // aria2BehindAProxy announces its real port through a proxy on the machine.
 func aria2BehindAProxy(h *vpnHome) {
+	h.drop()
 	h.startNode()
 	h.startProxy()
 	h.expectWithheld("relayed", h.startAria2("--all-proxy=127.0.0.1:3128"))
@@ -576,6 +616,7 @@ func aria2BehindAProxy(h *vpnHome) {
 // strangersURLByAProxy has a tracker's URL that names a hash and an idle port, and cuts off all that the client adds.
 func strangersURLByAProxy(h *vpnHome) {
 	const hash = "chosen-by-a-stranger"
+	h.drop()
 	h.startNode()
 	h.startProxy()
 	key := h.hide(hex.EncodeToString([]byte(hash)))
@@ -597,6 +638,7 @@ func (h *vpnHome) startProxy() {
 
 // clientsInANamespace has the VPN in a network namespace of its own, whose loopback port 7400 is forwarded to the node's.
 func clientsInANamespace(h *vpnHome) {
+	h.drop()
 	h.startNode()
 	box := testbed.NewHost(h.t)
 	box.Plug(h.tunnel, "tun0", "10.8.0.3/24")
@@ -634,6 +676,7 @@ func libraryThroughADrop(h *vpnHome) {
 		}
 	}
 	q.seed(collection...)
+	h.confirm(h.exit)
 	h.expectAt(h.exit, sample...)
 	h.drop()
 	h.own.expectFound(h.Node)
@@ -672,6 +715,7 @@ func wireGuardsRules(h *vpnHome) {
 	h.Run("sh", "-ec", wgQuick)
 	h.startNode()
 	key := h.startAria2()
+	h.confirm(h.exit)
 	h.expectAt(h.exit, key)
 	h.drop()
 	h.own.expectFound(h.Node)
@@ -711,6 +755,8 @@ func waysOut(h *vpnHome) {
 	// Other clients with the same name and port are published, and bring nothing of the first with them.
 	for i, c := range [][2]string{{"", "--interface=192.168.1.2"}, {"setpriv --reuid=65533", ""}} {
 		open := fmt.Sprintf("%020d", i)
+		h.announce(c[0], c[1]+" '"+byLoopback+open+"'")
+		h.confirm(h.own)
 		if got := h.announce(c[0], c[1]+" '"+byLoopback+open+"'"); !strings.Contains(got, "8:interval") || strings.Contains(got, "warning") {
 			h.t.Errorf("%s got %q", c, got)
 		}

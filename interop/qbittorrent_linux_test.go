@@ -24,6 +24,7 @@ import (
 	"github.com/anacrolix/torrent/bencode"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/host/child"
 	"github.com/lanternway/lanternway/lab/testbed"
 )
 
@@ -36,7 +37,7 @@ type home struct {
 	router *router
 	// boundTo is the one interface that qBittorrent uses, if it is set.
 	boundTo     string
-	qBittorrent *os.Process
+	qBittorrent *child.Process
 	webUI       *http.Client
 }
 

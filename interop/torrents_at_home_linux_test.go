@@ -42,7 +42,8 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"magnets, find and scrape":          magnets,
 		"a folder of torrents":              folderOfTorrents,
 		"the downloader comes first":        downloaderFirst,
-		"rtorrent comes first":              rtorrentFirst,
+		"rtorrent comes first":              rtorrentFirst(""),
+		"rtorrent behind a silent router":   rtorrentFirst("iifname eth0 meta l4proto tcp drop;"),
 		"a resume during a stop":            resumeDuringAStop,
 		"aria2 with a bare magnet link":     aria2IsNoSeedWithoutMetadata,
 		"attach":                            attachBothClients,
@@ -56,8 +57,10 @@ func TestBitTorrentAtHome(t *testing.T) {
 		"forgeries through qBittorrent":     forgeries("qBittorrent", 6881),
 		"forgeries through Transmission":    forgeries("Transmission", 51413),
 		"forgeries through aria2":           forgeries("aria2", 6882),
+		"a forgery of a removed torrent":    forgeryOfANamedTorrent,
+		"a client that takes only uTP":      onlyUTP,
 		"a stranger on the LAN":             strangerOnTheLAN,
-		"the README's example":              readmeExample,
+		"the guide's example":               guideExample,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { tell(t, internet) }) })
 	}
@@ -80,6 +83,8 @@ func hundredsOfTorrents(t *testing.T, internet *testbed.Internet, collector *hom
 	collector.restartQBittorrent(len(collection))
 	collector.open(friend.torrents()["wanted"].Magnet)
 	if collector.boundTo != "" {
+		testbed.Eventually(t, "it has announced", func() bool { return strings.Contains(collector.Run(collector.program, "confirm"), "qbittorrent") })
+		collector.Run(collector.program, "confirm", "qbittorrent", collector.router.ip)
 		collector.attach("to 1 torrent; 500 had it already") // The link's own tracker is out of a bound client's reach.
 	}
 	collector.gets(wanted)
@@ -158,22 +163,28 @@ func downloaderFirst(t *testing.T, internet *testbed.Internet) {
 	to.gets(m)
 }
 
-func rtorrentFirst(t *testing.T, internet *testbed.Internet) {
-	to, m := internet.StartNode(newRouter(t, internet).newHost(2)), makeTorrent("later", version1, announceURL)
-	to.Await(lanternway.Client)
-	arrived := func() bool {
-		got, _ := os.ReadFile(filepath.Join(to.Dir, m.name))
-		return bytes.Equal(got, m.content)
-	}
-	to.Start("rtorrent", "-n", "-o", "system.daemon.set=true,dht.mode.set=disable,protocol.pex.set=no", m.save(t, to.Host))
-	testbed.Eventually(t, "the downloader is published", func() bool {
-		page, _ := to.API.Library(t.Context(), "")
-		return page.Total > 0 && (page.Publications[0].Saved || page.Publications[0].Findable)
-	})
-	newHome(t, internet).reachable().seed(m)
-	for end := time.Now().Add(time.Minute); !arrived(); time.Sleep(time.Second) {
-		if time.Now().After(end) {
-			t.Fatal("rtorrent has not heard of a seeder that came a minute ago")
+// rtorrentFirst takes the inputRule of rtorrent's router. If that drops TCP, the seeder dials rtorrent in vain for long.
+func rtorrentFirst(inputRule string) story {
+	return func(t *testing.T, internet *testbed.Internet) {
+		r := newRouter(t, internet)
+		r.inputRule = inputRule
+		r.boot()
+		to, m := internet.StartNode(r.newHost(2)), makeTorrent("later", version1, announceURL)
+		to.Await(lanternway.Client)
+		arrived := func() bool {
+			got, _ := os.ReadFile(filepath.Join(to.Dir, m.name))
+			return bytes.Equal(got, m.content)
+		}
+		to.Start("rtorrent", "-n", "-o", "system.daemon.set=true,dht.mode.set=disable,protocol.pex.set=no", m.save(t, to.Host))
+		testbed.Eventually(t, "the downloader is published", func() bool {
+			page, _ := to.API.Library(t.Context(), "")
+			return page.Total > 0 && (page.Publications[0].Saved || page.Publications[0].Findable)
+		})
+		newHome(t, internet).reachable().seed(m)
+		for end := time.Now().Add(time.Minute); !arrived(); time.Sleep(time.Second) {
+			if time.Now().After(end) {
+				t.Fatal("rtorrent has not heard of a seeder that came a minute ago")
+			}
 		}
 	}
 }
@@ -306,12 +317,12 @@ func strangerOnTheLAN(t *testing.T, internet *testbed.Internet) {
 	}
 }
 
-// readmeExample runs the README's own lines, the first two as the sender and the rest as the receiver.
-func readmeExample(t *testing.T, internet *testbed.Internet) {
-	readme, err := os.ReadFile("../README.md")
-	example := regexp.MustCompile("(?s)```sh\n(transmission-create .*?)\n\n(.*?)```").FindSubmatch(readme)
+// guideExample runs the guide's own lines, the first two as the sender and the rest as the receiver.
+func guideExample(t *testing.T, internet *testbed.Internet) {
+	guide, err := os.ReadFile("../docs/guides/share.md")
+	example := regexp.MustCompile("(?s)```sh\n(transmission-create .*?)\n\n(.*?)```").FindSubmatch(guide)
 	if err != nil || example == nil {
-		t.Fatalf("the README has no such example: %v", err)
+		t.Fatalf("the guide has no such example: %v", err)
 	}
 	var homes [2]*home
 	for i := range homes {

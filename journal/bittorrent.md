@@ -34,6 +34,15 @@ A seed needs its lookup only in order to dial downloaders who cannot dial it, an
 published all the same, answered at once, and told to come back at a random time 5 to 15 minutes on, which spreads the next round. We considered a queue of lookups with a cache of their answers,
 but a cache would add its age to the 60 seconds that are promised.
 
+At first such a seed got an empty list and no word, which reads as "nobody has it". A warning alone broke a script that announces 900 torrents to a node with no upload cap, and rightly: that node had room for
+every lookup, and the ration refused them all the same. So the ration now measures the two things that it protects. The rate follows the upload cap, and 20 open lookups at most leave room in the client's queue. A seed beyond either gets the warning.
+
+| Not taken | Why |
+|---|---|
+| A failure with `retry in` | Transmission and libtorrent would stay away for longer than the record lives, and send no stop. The node would have to follow each seed by handshakes |
+| A short interval | libtorrent waits 300 s anyway, and the others would bring the burst back |
+| Waiting for a turn within the announce's 8 s | A client with few announces open would publish only two seeds a second, with its download behind them |
+
 A download that starts together with 500 seeds is complete in **9 to 10 s**, bound or not, against 4 to 6 s for one alone. All 500 are saved after about 70 s.
 
 ## The downloader that came first

@@ -1,7 +1,7 @@
 # Cheaper joins and upkeep
 
 **Problem.** A newcomer among 2 million needed 98 s and 10 CPU-seconds for its lists. Where a quarter of the homes serve, each sent 2,729 B/s for upkeep and met 404 new addresses a minute.
-The aims were 25 s and 5 CPU-seconds, 1,000 B/s in `promise-50k`, and 1,500 B/s and 250 addresses in `as-deployed`. The first two are met, and the last three were **missed** when they were measured. [results.md](../docs/results.md#upkeep-and-joins) has the figures.
+The aims were 25 s and 5 CPU-seconds, 1,000 B/s in `promise-50k`, and 1,500 B/s and 250 addresses in `as-deployed`. The first two are met, and the last three were **missed** when they were measured. [results.md](results-protocol-3.md#upkeep-and-joins) has the figures.
 
 I counted traffic by kind of message and kind of asker, with a temporary hook where datagrams are sealed. All figures for upkeep are simulated. A run at full size takes 15 to 30 minutes, so the changes were not run there one by one.
 

@@ -36,7 +36,7 @@ These three were measured only together.
 
 ## The long run
 
-It had been planned for three hours. On a machine that was shared with other runs it got through 100 measured minutes in 80, using two core-hours and 12 GiB, and was then stopped. [results.md](../docs/results.md#the-density-of-a-billion-records) has the figures. Nothing was lost.
+It had been planned for three hours. On a machine that was shared with other runs it got through 100 measured minutes in 80, using two core-hours and 12 GiB, and was then stopped. [results.md](results-protocol-3.md#the-density-of-a-billion-records) has the figures. Nothing was lost.
 
 **Repair is still 1,852 B/s,** and went from 1,450 to 2,080 between the fourth ten minutes and the seventh. At a fifth of the size, minutes 10 to 50 were made up so:
 

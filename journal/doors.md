@@ -21,4 +21,4 @@ name 8 peer IDs, and so fill the part of the answer that a program reads. So eve
 before, which let a liar push a real provider to the back by naming that provider's address as its own fourth.
 
 **Not done: a cap for each host.** It would stop 50 Sybils from all naming one victim. But they could then name a real provider's host with wrong ports, and use up its share.
-[The threat model](../docs/threat-model.md#the-local-doors) has what is left.
+[The threat model](../docs/threat-model.md#the-local-listeners) has what is left.

@@ -1,6 +1,6 @@
 # Whom a reader must hear beside a crowd, and what silent holders count for
 
-All figures are simulated, each from one run, or are from tests on virtual time. [Crowds](../docs/design/crowds.md) and [a lookup](../docs/design/lookup.md#claims) have the rules.
+All figures are simulated, each from one run, or are from tests on virtual time. [Crowds](../docs/design/crowds.md) and [a lookup](rules/lookup.md#claims) have the rules.
 
 ## Old answers beside a new crowd
 

@@ -108,7 +108,7 @@ A program that a firewall mark kept out of the node's VPN was published at the V
 | **Dial the program on loopback from a socket whose filter passes only packets with the mark** | Built. It needs only a TCP listener, and costs nothing on a machine without rules by mark |
 
 **It was a wrong guess that anyone may filter a socket.** Linux 7.3 refuses that for TCP to a user without privileges, and the story failed with such a node. It passes with a node that is root.
-So the Debian service has the fault still on such a kernel, and [limits.md](../docs/limits.md#vpns-and-forwarders) says so. The first version also probed only one listener, which was in IPv6 where the firewall marked IPv4.
+So the Debian service has the fault still on such a kernel, and [limits.md](../docs/limits/programs.md#vpns-and-forwarders) says so. The first version also probed only one listener, which was in IPv6 where the firewall marked IPv4.
 
 No sound cure was found for a node that is not root. None of these was built.
 

@@ -1,4 +1,6 @@
-# 50,000 real nodes on protocol 3
+# 50,000 real nodes
+
+Two runs on protocol 3 failed. [The third](#the-result), on protocol 4, had no wrong result and missed two bounds on speed.
 
 **The question, written before any machine was borrowed.** One machine holds about 4,000 real nodes, and the simulator gives its peers all computing for free.
 Do the promises hold among 50,000 real nodes with four zones or more, where nearly every peer is a stranger whose work and signatures must be checked,
@@ -118,7 +120,7 @@ Of the 1.5 million first publishes, 1,778 failed. I did not trace them. In the m
 so a single machine's 4,000 nodes cannot say whether they were the real causes. Does the same run, with the same seed, now have no wrong result? It has the same 100 machines, since the first run's joins and partition left no room for fewer.
 One input differs: five nodes that have no honest contact at all [are told the network's size](test-changes/full-size.md#marooned-nodes-get-a-links-count). This time every node's log is kept.
 
-[It ran](../docs/runs/gauntlet.txt) at b24fde5d, for 791 core-hours, and began its joins 42 s late. It met all 18 bounds, and **failed**.
+[It ran](../docs/runs/gauntlet-second.txt) at b24fde5d, for 791 core-hours, and began its joins 42 s late. It met all 18 bounds, and **failed**.
 
 | | First run | Second run |
 |---|---|---|
@@ -139,3 +141,108 @@ The nodes that had honest contacts had no stale answer, and the steps of load ha
 The lab's change came back, mended, as fdcdd045. It ran on 120 real nodes, of which a quarter were Sybils who show only each other, with 16 newcomers whose 8 contacts were all Sybils.
 The newcomers were told counts of 120 or more. All their lookups timed out, and the checker found no violation. The result of a control run without the counts was lost, so this run does not show
 that the same newcomers would have gone wrong without them. The `gauntlet` has not been run with the counts.
+
+## The third run
+
+**The question, written before any machine was borrowed.** Protocol 4 has a census, rules for members that were away, and a new verdict, and real processes have run it only in networks of a few hundred.
+Among 50,000 real nodes, in four zones or more, does it give no wrong result through an eclipse, a real power cut, a partition and overload? And what is the ceiling on the 800 cores that carried 21,811 lookups a second?
+
+One machine cannot say. It holds 4,000 nodes, and the earlier faults showed about once in 10,000 joins or 100,000 lookups. The simulator computes for free, so it shows neither a ceiling nor what honest peers do when they are seconds late
+and the attackers are not. The second run's joins and partition left no room for fewer than 100 machines. Ten machines rehearse it first, with as many nodes on each.
+
+### What changed in the plan
+
+| Change | Options, and why this one |
+|---|---|
+| Newcomers start by a link | Asking a running node for each link would be the most real. But the inviter is mostly on another machine, the machines have no coordinator, and the simulator could not give the same contacts. So the plan writes the links |
+| A link counts those who have been up for a minute | The earlier count had all who had started. In a growing network that is more than any inviter lists, and a higher count protects a newcomer better than a real link would |
+| Marooned nodes get `--bootstrap` alone | At full size these are peers 7183 and 21619, whose 8 contacts are all Sybils, and 24366 and 36513, whose one honest contact is blocked. Three of them gave wrong results in the first run. A rehearsal at a tenth will probably have none |
+| A minute of light clients and gateways | Each kind has 150 lookups a second, on top of the 1,000. It comes before the steps, since after them the network may be recovering from a collapse |
+| Every lookup keeps its account | See below |
+
+**Which lookups to explain.** Nobody knows that an answer is stale until the histories are joined. Explaining it again afterwards shows another lookup, and a sample misses a fault of one in a million.
+So all are explained, into about 150 MB on each machine, and a second step copies out the few that the checker names. Encoding and decoding 50 steps took 0.8 ms on cores that had twice as much work as they could do.
+That is 2% to 4% of the 17 to 37 ms that a lookup cost in the second run, and the ceiling will be lower by about that much. All logs are fetched at once, since they compress to about 100 bytes a node in a calm run.
+
+**Wrong guess:** I took `explain` for harmless. It turns spot checks off, so a run with it would have measured other lookups. Hence `passive`. A spot check has no steps, so its trace shows the reading that it repeated.
+
+**The cost** is 13.3 core-hours a minute. The second run held its machines for 59.3 minutes. The new phase and step add 1.3, and judging before the machines are given back about 4, so this one should take **860 core-hours**. It is to be ended at 920.
+
+### What was tried first
+
+All of this ran on 5 cores of a shared machine, at ea295ed4 or within the half hour around it. The "machines" were network namespaces, and the lab had no other program on its path.
+
+| Run | Result |
+|---|---|
+| Real: the whole plan at `scale=0.005`, with a setup of 4 minutes. That is 250 nodes on 10 machines, of which one was killed for 20 s | No wrong result, and 25 of 26 bounds. The gateway had 34 lookups by chance, where 35 were wanted. The first phase had a p99 of 688 ms. The cores were full from the seventh step, so the last two were called off. 72 first publishes failed, and those in the log that I read were refused as too busy |
+| Real: 80 nodes on 3 machines, with 8 marooned newcomers whose contacts all show an `island` | 96 denials, as [the limit](../docs/limits.md) says. Each had its account and its reader's log in the trace, and the accounts took 21 kB |
+| Real: the same with the gauntlet's Sybils, and 150 lookups a second through one gateway | No wrong result, and the marooned only timed out or were refused. But **the gateway's visitors got 5% of their answers.** The whole network had 3 cores, of which the host took a third, and the delay queue was 8 s late |
+| Real: the same with 50 a second, on 5 cores | All 1,423 lookups through the gateway were right, with a p99 of 893 ms, and so were all 132 by light clients. The marooned only timed out |
+| Real: 220 members on 3 machines at 53e6e724, built with zones of 100 at most, for 50 s with no fault | No wrong result. All 656 lookups of live keys were right, with a p99 of 1,146 ms, and one of an absent key timed out |
+| Simulated: the whole plan at `scale=0.06`, from a settled start, with zones of a fifth of the size and one gateway | No wrong result, and all 26 bounds. The first phase had a p99 of 697 ms, **against an aim of 550**. In the partition 96.3% succeeded. Around the power cut the p99 was 2,608 ms for restarted readers, and 1,005 ms for the others |
+| Simulated: a grown start at `scale=0.07`, with the same zones | I ended it for lack of time, when all had joined and 24,830 first records were saved. There was no violation until then |
+| Simulated: 34 marooned newcomers among 2,300 members in such zones, for 14 minutes, with 8 Sybils each, and then with 7 and a blocked peer | No wrong result. All their lookups timed out |
+
+The run with 150 a second does not show what limited the gateway. But if a reader has half of a lookup's 17 ms, 150 a second are more than its one processor can do. So the plan now has three gateways for the same load.
+
+**The first phase's bound on success is nearly used up.** The four marooned nodes make 24 of its 285,225 lookups, and 99.99% allows 28 failures. The second run had 4 there. The bound stays, and `others` shows the figure without them.
+
+No real process has run protocol 4 through faults among several zones, and no node of the lab starts shards.
+
+### On the released core, before any machine was borrowed
+
+| Run | Result |
+|---|---|
+| Simulated: the whole plan at `scale=0.06`, from a settled start, with zones of a fifth of the size | No violation, and all 26 bounds |
+| Real: `make zones`, with 4,000 processes on a machine that was two thirds idle | No wrong result in 102,807 lookups, and 5 of 6 bounds. **It fails,** since the whole run's p99 is 6.3 s against 5 |
+
+The miss comes from the partition. While three tenths were cut off, 8.3% of the lookups timed out, which is 791 of the run's 795 failures, and others waited for over 5 s.
+Every other phase had a p99 under 820 ms. A reader times out there because the other side may have saved something that it cannot see.
+
+The plan was that `make zones` passes first, and it did not. I went on all the same. The gauntlet sets no bound within its partition, so this miss does not foretell its verdict, and the question above is about wrong results and the ceiling,
+which one machine still cannot answer. The bound of `zones` stays as it is, and the miss is an open bug.
+
+### The rehearsal
+
+Ten machines of 8 cores ran the plan at `scale=0.1`, with a setup of 11 minutes and a warm-up of 2, for 50 core-hours. One machine really lost power. There was no wrong result in 282,097 lookups, and 24 of 26 bounds were met.
+The first phase had a p99 of 658 ms. The last step under 5 s had 2,209 lookups a second, which is 28 for each core.
+
+Both misses were the gateways'. 15 of their 900 lookups failed in a calm network, all as `network_split`, and each with the right record unconfirmed. A reader whose own sample has many dead members by chance returns its page with a cursor, and takes no census.
+A verifying client cannot use that page. The simulator had not shown it, since its gateway hands on the core's answer. A guest's page is now read again with a census in that case.
+
+The full run has that change, and the cures in [denials.md](denials.md) and [late-holders.md](late-holders.md), which the rehearsal did not have. With those cures the simulated plan passed again, and its median for absent keys rose from 429 to 456 ms.
+The rule for late holders was taken out again while the run was under way, and the cures of writers' counts came after it had begun. So the run's build differs from the release by those.
+
+### The result
+
+[It ran](../docs/runs/gauntlet.txt) once, at 10b9ae6e, on 100 machines of 8 cores, for 728 core-hours. **No result was wrong,** and it met 24 of its 26 bounds, so it failed.
+The release differs from that build by three rules. It does not [wait for late holders](late-holders.md), and it has the censuses for [a writer's count](denials.md#a-writers-count) and [a lot's sample](denials.md#a-lots-sample). With those the simulated plan passed again.
+
+| | Second run, protocol 3 | Third run |
+|---|---|---|
+| Stale answers, false not-founds and false saves | 2, 12 and 26 | **0, 0 and 0** |
+| First phase: success | 99.998% | 99.996% |
+| Its median and p99, ms | 414 and 695 | **475** and 753 |
+| Its packets and kB for a lookup | 89.5 and 29.2 | **91.8** and 27.6 |
+| Its p99 for absent keys, ms | 519 | 943 |
+| The p99 of the eclipse's target, ms | 1,357 | 1,743 |
+| Success in the minute of the power cut | 99.37% | 98.18%, and 97.0% within 5 s |
+| The p99 of the restarts after it, ms | 3,190 | 9,194 |
+| Success in the partition | 95.1% | 94.6% |
+| First publishes that failed | 98 | 3,798 |
+| The ceiling, in lookups a second | 21,811 | 11,903 |
+| The nodes' share of the cores at about 12,000 a second | 27% | 34% |
+| What the host took of the worst machine then | 41% | 65% |
+
+**The first half of the question is answered: the wrong results are gone.** The four marooned nodes, which made nearly all of them before, failed 80 of their 183 lookups and answered the others rightly.
+A gateway's visitors lost 4 lookups of 8,517, where the rehearsal had lost 15 of 900.
+
+**All three aims are missed, and each is further off than on protocol 3.** They were a p99 of 550 ms, 99% within 5 s during the power cut, and 40,000 lookups a second.
+
+- The guess about the power cut was right: the failures are those of the readers who have just restarted. They had 48% in that minute, and all others 99.998%. Their ten machines stood at over 90% of their cores for over a minute, with 400 nodes starting on each.
+  The rehearsal's one machine recovered within 30 s, with lists of under half the size. I did not profile what a start costs.
+- The ceiling fell by nearly half, although the nodes took only a quarter more time for the same load. The steps end when the worst machines fall behind, and those were slower this time. Keeping every lookup's account is new too. One run cannot part these causes.
+- The simulator had foretold a median of 430 ms and 78 packets, but at 3,000 nodes. Its cut of 50,000 has 423 ms and 87 to 90 packets. So it is 11% too fast, and the bound on packets had no margin.
+- Machine 79 had 3,317 of the failed first publishes, while its host took half of its time.
+
+**Wrong guess:** I took the rehearsal's 28 lookups a second for each core as a forecast, and the full size gave 15. A lookup there takes 60 packets and not 92, and the worst of 100 machines is worse than the worst of 10.

@@ -1,6 +1,6 @@
 # Nobody speaks for the holders beside a crowd
 
-All figures are simulated, each from one run, or are from tests on virtual time. [Crowds](../docs/design/crowds.md#a-new-crowd) has the rules, and [an earlier page](elders.md) those that they replace.
+All figures are simulated, each from one run, or are from tests on virtual time. [Crowds](rules/crowds.md#a-new-crowd) has the rules, and [an earlier page](elders.md) those that they replace.
 
 ## The problem
 
@@ -49,7 +49,7 @@ A sample with fewer than about 8 slow holders now gets no wait, which an empty k
 **The earlier guess, that their lists had been distrusted, was wrong.** In the first three minutes of `10000-many` no list was. Nearly all readers there go by listers, and in 14 of about 1,500 readings half of those were liars. No name was then in most lists, and an empty roll counted as a crowd that had grown old.
 Reading the code showed two more ways to have none: a home that chance has given over 32 elders, which is one in twenty, and a list that was fetched after the crowd came.
 
-Being heard and having a vote are now separate. The vote needs what it did. To be heard takes a quarter of the lists, in a home of up to 48. Of 5,900 readings, 2 then had none. Both had heard only four listers. To time those out would also fail readers beside an old crowd, so they are [an open bug](../docs/bugs.md#shown-by-longer-runs). Untried: ask more listers.
+Being heard and having a vote are now separate. The vote needs what it did. To be heard takes a quarter of the lists, in a home of up to 48. Of 5,900 readings, 2 then had none. Both had heard only four listers. To time those out would also fail readers beside an old crowd, so they are [an open bug](../docs/bugs.md). Untried: ask more listers.
 
 Liars' names could also use up the sample, so that an elder was waited for and never asked. The reader now asks them all.
 That is probably why the target's p99 was 3.8 s in `gauntlet`. `eclipse-region` with 30,000 peers, a third of them behind NATs, and 10,000 IDs that arrive in its 70 s, has 3,787 ms at f2a0b05f and **1,450 ms** at dd15f1c2. All 636 lookups are right in both. Other changes to lookups lie between those commits.

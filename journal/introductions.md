@@ -4,7 +4,7 @@
 Linux NATs with a seeder that was 25 minutes old, qBittorrent took 406 to 559 s or never finished, Transmission finished 0 of 5 in ten minutes, and Kubo never did. A transfer began only
 when the seeder's next announce happened to fall beside one of the downloader's dials.
 
-[docs/design/introductions.md](../docs/design/introductions.md) says what was built, and [docs/results.md](../docs/results.md#between-two-homes) has the latest figures. The clients are qBittorrent 4.5.2 on libtorrent 2.0.8,
+[docs/design/introductions.md](../docs/design/introductions.md) says what was built, and [docs/results.md](results-protocol-3.md#between-two-homes) has the latest figures. The clients are qBittorrent 4.5.2 on libtorrent 2.0.8,
 Transmission 3.00 and Kubo 0.43.1. What is said of their behaviour is from their sources, and from `make nat-matrix`.
 
 ## Who proves the reader's address

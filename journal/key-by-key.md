@@ -16,7 +16,7 @@ On real processes, nine members came back on old disks, and the tenth was paused
 | **Doubt the records of the owners whose missed edits have come** | Chosen |
 
 An owner's signature is the only evidence here that a liar cannot make up, so it is the only one that can be believed without a limit in time. It says nothing of keys that the member has never seen. For those, a silent holder is waited for until it lapses, which is when readers take it for gone too.
-[The design](../docs/design/holders.md#staying-behind-key-by-key) has the rule.
+[One rule for absences](absence.md) has since replaced this.
 
 ## What it took
 

@@ -60,7 +60,7 @@ Twelve with a page and six without may be twelve liars, or six liars who only sa
 | A second group if the page is empty (adfb88cf) | Replaced. One decoy or old version skips it |
 | Go home | The holders of a hot key cannot bear it |
 | A cache that is filling shows what it has so far | Not built. It would help only those that have begun to fill |
-| **Add up the lead of those with the page, over groups** | Kept. [The chance of an error](../docs/caches.md#groups-that-are-not-filled) is 2 to 8 in a million |
+| **Add up the lead of those with the page, over groups** | Kept. [The chance of an error](rules/caches.md#groups-that-are-not-filled) is 2 to 8 in a million |
 
 With a lead that never fell below zero, a reader who tried 16 cold groups was misled once in 10,000 times. A debt of 5 brings that down as far as one of 16 does.
 

@@ -42,7 +42,7 @@ the network's peak size, so half of all homes would fail once a third of the mem
 
 ## Figures
 
-[results.md](../docs/results.md#light-clients) has the lab's. Among 30 nodes on loopback the whole command takes 30 to 50 ms and 20 MiB, eight at once take 0.4 s, and a list of 1,000 keys 3.7 s.
+[results.md](results-protocol-3.md#light-clients) has the lab's. Among 30 nodes on loopback the whole command takes 30 to 50 ms and 20 MiB, eight at once take 0.4 s, and a list of 1,000 keys 3.7 s.
 
 ## Not done
 

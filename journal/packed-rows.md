@@ -14,7 +14,7 @@ Only the last was built.
 | **Rows in memory, without what they share or can make again** | About 60 bytes, and no reads | A signature whenever a version is needed |
 
 ## What was built
-[The design page](../docs/design/ledger.md#large-libraries) has it. Of a row's 60 bytes, 32 are the content's hash, 8 its point and 10 its number and check.
+[The design page](rules/ledger.md#large-libraries) has it. Of a row's 60 bytes, 32 are the content's hash, 8 its point and 10 its number and check.
 
 - Each time is coded as its distance from an earlier one of the same row. If that is zero or whole minutes, it goes in the shared shape. A thousand rows that were offered and renewed at random times have at most three shapes.
 - A class's timer is rounded down by up to an eighth of the time that is left, so that many rows share it. The first version rounded up in the last seconds, by 256 ms at most. A test then found the status calling 9 expired records saved, so it is now exact there.

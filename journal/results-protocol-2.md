@@ -212,7 +212,7 @@ The reports are in [runs/sim/](../docs/runs/sim). The simulator [gives the peers
 
 ### Outdated records against the Sybils' share
 
-[The design](../docs/design/lookup.md#the-chance-of-a-stale-answer) derives 3 in 10 billion at 20%, for a peer that has joined. The plot is from cbd384f, and `docs/figures/sweep stale` makes it.
+[The design](rules/lookup.md#the-chance-of-a-stale-answer) derives 3 in 10 billion at 20%, for a peer that has joined. The plot is from cbd384f, and `docs/figures/sweep stale` makes it.
 Newcomers account for the points above the derived line.
 
 ![](../docs/figures/stale-wrong.svg)

@@ -167,3 +167,81 @@ The window of requests and the admission of jobs are the next things to look at.
 The seventh, 1090174, has 3 `stale`, or 2 with no cap. Half of its 38 peers sleep from 114 to 373 s, and 58% die at 151 s. In the case that I read, six signers slept, and the other two died with the owner.
 The reader joined at 228 s and served from 244 s. All six sleepers served again by 410 s, but at 448 s it returned the old version, which it had at once, after a lookup of only 22 packets.
 `--explain-key 4` shows that it asked only the 10 newcomers, itself included, and the 3 Sybils. So those had made a network of their own, which had not yet merged with the sleepers. No cure was tried. The run also has 194 false not-founds, 161 of them while 37% of the clocks were 98 s slow, which overlaps the sleep.
+
+## Fresh seeds of all three kinds
+
+These ran on protocol 4 for 25 minutes, with six seeds of each kind at a time, on a busy machine. Those still running then were dropped, so long ones are too few. All figures are from single simulations.
+
+| Kind | First seed | Ran | Failed | Lookups that succeeded in calm times |
+|---|---|---|---|---|
+| Plain | 83001 | 65 | 0 | 99.1% |
+| At home | 1083001 | 51 | 4 | 99.4% |
+| Clubs | 2083001 | 200 | 4 | 98.9% |
+
+Every seed that failed is in `lab/soak/testdata/unsolved`. None is cured: each cure that I could see changes whom a node believes in many other histories, and there was no time left to measure that.
+They have over 50 peers or last over 50 minutes, and even the smallest takes 9 s of one core, so they are left to `make soak`.
+
+| Seed | Peers | Fails with | Without attackers | At 48d5d43a |
+|---|---|---|---|---|
+| 2083050 | 15 | 2,433 `denied` | Passes | 2,427 `denied` |
+| 2083036 | 55 | 4 `denied` | Passes | Has no `vouch`. With `withhold` in its place, 31 `denied`, against 1 today |
+| 2083038 | 28 | 4 `denied` | Passes | Has no `vouch`. With `withhold` in its place, 22 `denied`, against 11 today |
+| 1083003 | 180 | A storm, and none of the first 250 records saved | Saves all 250 | Passes |
+| 1083011 | 185 | A storm, and none of the first 578 saved | Storms | Saves 538, and ends with 1 `lost` |
+| 1083044 | 151 | A storm, and 16 of the first 267 saved | Not run | Saves 256, and passes |
+| 1083027 | 249 | A storm after 33 minutes | Has none | Not run to its end |
+| 2083171 | 21 | 4 `lost` | Passes | Has no `lost` liars |
+
+### Newcomers who take a club's place
+
+I expected a fault in the rule for absences, since the members of 2083050 sleep for two and a half hours. But the denials begin two hours before anybody wakes.
+
+The club has 7 honest members and 2 liars. Five of the honest sleep and two leave, so that none is on from 1,164 s. Peer 20 joins at 1,390 s, hears only the liars, and rightly waits for ten minutes.
+Then a second newcomer joins, and 15 s later peer 20 denies a saved key. `--explain-key 1` shows that it asked itself, that newcomer and the two liars. Four are what `leastToDeny` asks of a club of nine.
+`Book.Outside` keeps such newcomers from counting each other, but only where the link speaks of 16 members or more.
+
+Churn then grows this island to a dozen members, and every later newcomer joins it. In 2,167 of the denials no honest holder was up. The others come after three holders wake at 9,473 s, and the last is 262 s later.
+Over two minutes after they woke, `--explain-key 37` still shows readers who ask the whole island and none of those three. Why the two sides take so long to meet was not traced.
+
+The first part is close to a limit, since a club of nine whose seven honest members have left for good looks the same. But the limits promise more: they ask for a link from a network of under half the size, or for liars who are two fifths of the holders.
+A cure would count only members who are older than the link. That would leave a club that has really been replaced timing out, which needs measuring.
+
+### A client that wakes among liars
+
+In 2083036 most honest peers sleep for an hour and a half. A third of the sleepers wake at 6,020 s, and three of the clients among them deny saved keys within 13 s.
+
+`--explain-key 30` shows one of those lookups, 5 s after the client woke. It asked the 11 liars and nobody else, and ended after 250 ms, while 9 honest holders were awake. Ten seconds later a member found the record.
+The rest is read from the code. The client's old list had lapsed, and the first pass after a long absence fetches mostly renewals. That would leave out the three honest members who had been on, since all had restarted on empty disks.
+A newcomer would hold so short a list against its link, and consult its bootstrap peers. A peer that was introduced long ago does neither, and only a writer asks the members who have lapsed.
+A cure would treat the list from before a long sleep as a link's count.
+
+### A newcomer as the seventh witness
+
+In 2083038 four honest members and four liars save a record, just after seven other members have gone off. The four go off too, and the seven come back 17 minutes later. They keep a doubt for most of a minute, as they should: the 6 liars who say that they stayed are under a third of 19 neighbours.
+
+A printout of one member's tally shows what ends it. A newcomer, which joined while no honest member was on, finishes catching up and says that it has no doubt. `sure` goes from 6 to 7, which is over a third, and the doubt is gone. The denials stop when the signers are back, half a minute later.
+A cure would not count the word of a member that joined during the absence. Under ordinary churn such members are most of the honest witnesses, so that needs measuring too.
+
+### Storms at a founding
+
+All three storms come before any accident, while the network is first built. In 1083003, 144 honest peers start within 21 s, and 23 have served when the run is stopped. In 1083011, 182 start within 24 s, and 11 serve.
+
+| Change | First records saved in 1083003 | In 1083011 |
+|---|---|---|
+| None | 0 of 250 | 0 of 578 |
+| No blocked pairs | 0 of 214, when it was interrupted | 0 |
+| No upload cap | 0 | All |
+| No attackers | All | 0 |
+| The joins spread over 4 minutes | All | All |
+| Commit 48d5d43a | All | 538 |
+
+Both have 5% of blocked pairs, which was my first guess, and is not the cause. 1083011 and 1083044 have the lowest cap, like [seed 1090085](failure-at-peak.md), and both pass without it. 1083003 is new: it has the default cap, and needs only its fifth of bluffers.
+One member's tally there has 41 neighbours owing and 31 giving, when hardly anything has been published. [A later trace](founding-storm.md) shows how the bluffers bring that about, and that the storm ends by itself.
+
+### Two that were not traced
+
+Neither has a violation with a wrong answer. In 1083027, 78% of the peers die, and half an hour later 70% of the rest restart on old disks. It is stopped two minutes after that, at 6.9 times the calm traffic, with 84 of the last 134 calls failed.
+That looks like the other storms after most peers have died.
+
+In 2083171 all members come back on backups, beside a fifth of liars who say that they have lost their disks. Over half an hour later, four records are still unconfirmed in every try for a minute, as `holders_catching_up`.
+The limits count members on backups as missing, but they let records settle whose owners are members that are on. In the three cases that the report prints, the owners are such members.

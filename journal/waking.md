@@ -60,7 +60,7 @@ The two ran at the same time, once. `make bench-cold` now has the first two rows
 
 ## Beside 29c9538
 
-[results.md](../docs/results.md#each-interface) has the table of `make bench-calls`. At f2a0b05f its worst regression was the command: 26.9 ms of CPU for a `find`, against 16.9. That was the pattern above.
+[results.md](results-protocol-3.md#each-interface) has the table of `make bench-calls`. At f2a0b05f its worst regression was the command: 26.9 ms of CPU for a `find`, against 16.9. That was the pattern above.
 
 `make bench` without its first part, and with 48 publishers to save time, gave these lookups per CPU-second in turn on 32 idle cores. The host was short of processors in the last run.
 Part of the gain is from fewer packets, which none of these changes aimed at. The second commit also has other changes to the core.

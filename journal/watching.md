@@ -44,3 +44,8 @@ The node with 1,000 streams grew from 7 to 49 MB, just after it had made their f
 ## Not measured
 
 No run was long enough for churn to wear out the tokens of a node with 1,000 watches. By arithmetic such a watch has tokens with four or five honest holders after some hours, and about 2% of changes then wait for a probe.
+
+## The retries of a poll
+
+In an outage, watches of keys without records cost 894 to 1,025 bytes a second on 11 seeds, against a promise of 1,000 (simulated). I first guessed that a poll cost more than the 25 kB that it is charged, and charging the rest gained nothing: 869 to 1,085.
+A trace showed that four of five lookups were the caller's own retries of a poll that had failed. Those are now charged too, which gives 718 to 785. Charging every failed lookup was not built, since a thousand watches that begin in an outage would then stop all polls for hours.

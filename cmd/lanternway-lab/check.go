@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/report"
+	"github.com/lanternway/lanternway/lab/trace"
 )
 
 // errFailed needs no printing, since the summary has said why.
@@ -45,6 +46,9 @@ func judge(stdout io.Writer, out string, dirs ...string) error {
 		return err
 	}
 	if err := report.Write(out, r); err != nil {
+		return err
+	}
+	if err := trace.WriteWrong(out, r.Wrong); err != nil {
 		return err
 	}
 	if _, err := fmt.Fprintln(stdout, "Report:", filepath.Join(out, report.HTMLName)); err != nil {

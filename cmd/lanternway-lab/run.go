@@ -29,7 +29,7 @@ type runFlags struct {
 	minted            string
 	hosts             []string
 	index             int
-	tail              time.Duration
+	tail, explainGap  time.Duration
 	standIn           bool
 }
 
@@ -50,6 +50,11 @@ func runCommand() *cobra.Command {
 				Out: f.out, Data: cmp.Or(f.data, filepath.Join(f.out, "lab-data")),
 				Replay: replay, Commit: commit(cmd.Context()), Tail: f.tail, StandIn: f.standIn, Progress: showProgress(cmd.ErrOrStderr(), s.Name),
 			}
+			o.ExplainGap = f.explainGap
+			// The lab's light clients ask the run's own gateways, which no proxy can reach.
+			if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+				return err
+			}
 			if err := cmp.Or(f.readMachines(cmd, &o), f.readMinted(&o), fleet.Check(s, len(f.hosts))); err != nil {
 				return err
 			}
@@ -68,6 +73,7 @@ func runCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "keep the nodes' folders and logs in `DIR` (default: in memory on one machine, under --out on several)")
 	cmd.Flags().StringVar(&f.minted, "minted", "", "give the eclipse the IDs that mint left in `DIR`, so that the run can have the puzzle")
 	cmd.Flags().DurationVar(&f.tail, "tail", fleet.FullTail, "keep the nodes up for this long after the measured time, for the last calls and their follow-ups")
+	cmd.Flags().DurationVar(&f.explainGap, "explain-every", 0, "keep every request of one lookup in so much time, for breakdown")
 	cmd.Flags().StringSliceVar(&f.hosts, "hosts", nil, "the `NAMES` or IPv4 addresses of all the machines, with commas between")
 	cmd.Flags().IntVar(&f.index, "index", 0, "this machine is number `N` of the hosts, from 0")
 	cmd.Flags().StringVar(&f.start, "start", "", "begin the setup at `TIME`, in RFC 3339 or in seconds since 1970")
@@ -94,10 +100,12 @@ func (f *runFlags) runAlone(cmd *cobra.Command, s *scenario.Scenario, o fleet.Op
 	if err = fleet.Run(cmd.Context(), s, o); err != nil && !errors.Is(err, fleet.ErrCrashed) {
 		return err
 	}
-	return cmp.Or(err, judge(cmd.OutOrStdout(), f.out, f.out))
+	verdict := judge(cmd.OutOrStdout(), f.out, f.out)
+	return cmp.Or(err, traceHere(cmd.OutOrStdout(), o.Data, f.out), verdict)
 }
 
 // runPart runs this machine's part. Its data stays until the run is completed, so that it can be resumed.
+// With --data it stays for good, which pick needs.
 func (f *runFlags) runPart(cmd *cobra.Command, s *scenario.Scenario, o fleet.Options) error {
 	if err := fleet.Run(cmd.Context(), s, o); err != nil {
 		return err

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/lab/check"
 	"github.com/lanternway/lanternway/lab/fleet"
 	"github.com/lanternway/lanternway/lab/history"
@@ -229,4 +231,18 @@ func buildNode(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+func TestRunHasLightClientsAndAGateway(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	out, data := t.TempDir(), t.TempDir()
+	startLab(t, nil, "testdata/visitors.toml", "--out", out, "--data", data).expectExit(exitPassed, "gateway")
+	if report, _ := judged(t, out); report.Light.Success == 0 || report.Gateway.Success == 0 {
+		t.Errorf("light clients got %+v, and the gateway's visitors %+v", report.Light, report.Gateway)
+	}
+	// Only a link has an inviter, and a node keeps its link in its folder.
+	if kept, err := files.ReadNetwork(filepath.Join(data, "nodes", "9", files.NetworkName)); err != nil || kept.Members == 0 || kept.Inviter == (identity.Key{}) {
+		t.Errorf("a newcomer was given %+v: %v", kept, err)
+	}
 }

@@ -28,6 +28,7 @@ type soaking struct {
 	out          string
 	first, seeds uint64
 	cores, most  int
+	each         bool
 
 	mu           sync.Mutex
 	done, failed int
@@ -51,6 +52,7 @@ func soakCommand() *cobra.Command {
 	s.cmd.Flags().Uint64Var(&s.seeds, "seeds", 1000, "try `N` seeds")
 	s.cmd.Flags().IntVar(&s.cores, "cores", 0, "use at most `N` cores (default: all)")
 	s.cmd.Flags().IntVar(&s.most, "max-nodes", 0, "pass over the seeds with more than `N` peers, which take most of the time")
+	s.cmd.Flags().BoolVar(&s.each, "each", false, "print the figures of each seed, to compare two builds by")
 	return s.cmd
 }
 
@@ -110,6 +112,11 @@ func (s *soaking) try(ctx context.Context, seed uint64) error {
 		return nil
 	}
 	s.count(r)
+	if s.each {
+		s.print("seed %d: %d lookups, %.4f succeeded, %.4f within 5 s, %.4f shown within 5 s; %d absent, %.4f answered; %d publishes, %.4f saved\n",
+			seed, r.Lookups.Count, r.Lookups.Success, r.Lookups.Within5s, r.Lookups.ShownWithin5s,
+			r.Absent.Count, r.Absent.Success, r.Publishes.Count, r.Publishes.Saved)
+	}
 	if r.Passed {
 		return os.RemoveAll(dir)
 	}

@@ -40,7 +40,7 @@ const (
 
 // programs are the BitTorrent clients that can be attached.
 var programs = map[string]struct {
-	open func(url.URL) torrent.Client
+	open func(torrent.Remote) torrent.Client
 	// at is where its remote control is by default, and setting is what turns that on.
 	at, setting string
 	// bound says that it binds its sockets to network interfaces, even when it has not been told to.
@@ -56,18 +56,22 @@ func attachCommand() *cobra.Command {
 		Short: "Add this node's tracker to a running BitTorrent client's torrents",
 		Long: `Add this node's tracker to the torrents of a running qBittorrent or Transmission.
 Every member can then see that you have them. Private torrents are left alone,
-and other trackers stay. Run it again after adding torrents, and when a magnet
+and other trackers stay. It waits until torrents are published, or names what
+in the client stops that. Run it again after adding torrents, and when a magnet
 link's metadata has come.
 
 URL is where the client's Web UI or remote access is, by default
 http://127.0.0.1:8080 for qBittorrent and http://127.0.0.1:9091 for Transmission.
-With --user, it reads the password from standard input, unless that is in $` + passwordVariable + `.`,
+With --user, it reads the password from standard input, unless that is in $` + passwordVariable + `.
+One of qBittorrent's API keys will do as the password. If a proxy in front of it
+has another login, put that in the URL.`,
 		Args: takes(cobra.RangeArgs(1, 2)), ValidArgs: []string{"qbittorrent", "transmission"},
 	}
 	cmd.AddCommand(attachKuboCommand())
 	c := newClient(cmd)
 	user := cmd.Flags().String("user", "", "log in to the client as `NAME`")
 	announceURL := cmd.Flags().String("tracker", "", "the `URL` at which the client reaches the tracker, if it is on another machine or in a container")
+	certificate := cmd.Flags().String("certificate", "", "trust the client's own HTTPS certificate, if it has this SHA-256 `FINGERPRINT`")
 	undo := cmd.Flags().Bool("undo", false, "take the tracker off instead, and withdraw what it has published for this client")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
@@ -76,18 +80,19 @@ With --user, it reads the password from standard input, unless that is in $` + p
 		if !known {
 			return usageError(cmd, fmt.Errorf("%q is not a client that can be attached", args[0]))
 		}
-		at, err := controlURL(append(args, program.at)[1], *user)
+		remote, err := remoteAt(append(args, program.at)[1], *user)
 		if err != nil {
 			return err
 		}
-		result, announceAt, err := c.attach(ctx, attachment{name, at, *announceURL, *undo})
+		remote.Certificate = *certificate
+		result, announceAt, err := c.attach(ctx, attachment{name, remote, *announceURL, *undo})
 		if err != nil {
 			return err
 		}
 		if err := c.print(result, nil, func() { printAttached(result, announceAt, *undo) }); err != nil || *undo {
-			return err
+			return cmp.Or(err, shortfall(result))
 		}
-		return c.offerToConfirm(ctx, name, result.Changed > 0)
+		return cmp.Or(c.offerToConfirm(ctx, name), shortfall(result))
 	}
 	return cmd
 }
@@ -95,8 +100,7 @@ With --user, it reads the password from standard input, unless that is in $` + p
 // An attachment is a wish to add the tracker to the torrents of one of the programs, or to take it off.
 type attachment struct {
 	program string
-	// at is where its remote control is, with the user and password.
-	at url.URL
+	remote  torrent.Remote
 	// announceURL is empty unless the user has chosen one.
 	announceURL string
 	undo        bool
@@ -104,7 +108,8 @@ type attachment struct {
 
 // attach also returns the URL that the client has for the tracker.
 func (c *client) attach(ctx context.Context, a attachment) (result torrent.Result, announceURL string, err error) {
-	name, program, at, announceURL := a.program, programs[a.program], a.at, a.announceURL
+	name, program, at, announceURL := a.program, programs[a.program], a.remote.URL, a.announceURL
+	opened := program.open(a.remote)
 	status, err := c.Status(ctx)
 	if err != nil {
 		return result, "", err
@@ -134,7 +139,7 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 
 	byToken := strings.Contains(announceURL, "token=")
 	if a.undo {
-		result, err = torrent.Detach(ctx, program.open(at), func(url string) bool {
+		result, err = torrent.Detach(ctx, opened, func(url string) bool {
 			isOurs := url == announceURL || slices.Contains(ours, url) || c.isTrackerOf(ctx, status, url)
 			if isOurs && strings.Contains(url, "token=") {
 				byToken = true
@@ -143,7 +148,7 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 		})
 	} else {
 		expect := func(names map[lanternway.Key]string) { _ = c.SetNames(ctx, names) } // They are given again below.
-		result, err = torrent.Attach(ctx, program.open(at), announceURL, ours, expect)
+		result, err = torrent.Attach(ctx, opened, announceURL, ours, expect)
 	}
 	// A client whose port is left to chance takes one for each interface, and its settings have none of them.
 	ports := []uint16{result.Port}
@@ -156,7 +161,16 @@ func (c *client) attach(ctx context.Context, a attachment) (result torrent.Resul
 		return result, "", hintedError{err, "it is safe to run this again"}
 	}
 	c.setNames(ctx, result.Names)
-	switch {
+	// A client that is stuck on the tracker's old address proves nothing until it has been restarted.
+	result.NeedsRestart = result.Replaced >= announcesAtOnce
+	if err == nil && !a.undo && !result.NeedsRestart {
+		err = result.Prove(ctx, opened, c.witnessFor(name, result.Port))
+		c.explainObstacle(ctx, &result)
+		return result, announceURL, err
+	}
+	switch untrusted, isUntrusted := errors.AsType[*torrent.CertificateError](err); {
+	case isUntrusted:
+		err = hintedError{err, "if that certificate is the client's own, add --certificate " + untrusted.Fingerprint}
 	case errors.Is(err, torrent.ErrLogin):
 		err = hintedError{err,
 			"give the user name of its " + program.setting + " with --user, and the password when asked"}
@@ -213,25 +227,26 @@ func (c *client) machineAt(ctx context.Context, host string, byToken bool) []net
 	return []netip.Addr{netip.IPv6Loopback()}
 }
 
-// controlURL returns the URL of a client's remote control, with the user and password in it.
-func controlURL(text, user string) (url.URL, error) {
+// remoteAt returns a client's remote control. With a user, a login in the URL is a proxy's.
+func remoteAt(text, user string) (torrent.Remote, error) {
 	text = usertext.Clean(text)
 	if !strings.Contains(text, "://") {
 		text = "http://" + text
 	}
 	at, err := url.Parse(text)
 	if err != nil {
-		return url.URL{}, err
+		return torrent.Remote{}, err
 	}
 	at.RawQuery, at.Fragment = "", "" // It may be as it stands in the browser.
 	password, set := os.LookupEnv(passwordVariable)
 	if user != "" && !set {
 		password, err = askPassword(user)
 	}
+	remote := torrent.Remote{URL: *at}
 	if user != "" {
-		at.User = url.UserPassword(user, password)
+		remote.Proxy, remote.URL.User = at.User, url.UserPassword(user, password)
 	}
-	return *at, err
+	return remote, err
 }
 
 // askPassword reads a line from standard input, which a terminal does not show.
@@ -317,8 +332,9 @@ func printAttached(r torrent.Result, announceURL string, undone bool) {
 		results.printf("Added %s to %s; %d had it already.\n",
 			withoutSecrets(announceURL), count(r.Changed, "torrent"), r.Unchanged)
 	}
-	if r.Replaced >= announcesAtOnce {
+	if r.NeedsRestart {
 		results.println("Restart the client, or it may spend some minutes more on announces to the tracker's old address.")
+		results.println("Then run this again, to see that its torrents are published.")
 	}
 	if r.Private > 0 {
 		results.printf("Left alone %s.\n", count(r.Private, "private torrent"))
@@ -332,4 +348,5 @@ func printAttached(r torrent.Result, announceURL string, undone bool) {
 	if r.Unread > 0 {
 		results.printf("Left alone %s, until the metadata says whether it is private.\n", count(r.Unread, "magnet link"))
 	}
+	printProof(r.Proof)
 }

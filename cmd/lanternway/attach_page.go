@@ -20,15 +20,15 @@ func (c *client) attachForPage(ctx context.Context, asked api.Attachment) (resul
 	if !known {
 		return result, fmt.Errorf("%w: the client must be qbittorrent or transmission", lanternway.ErrInvalid)
 	}
-	at, err := controlURL(cmp.Or(asked.URL, program.at), "")
-	if err != nil || !door.IsThisMachine(at.Hostname()) {
+	remote, err := remoteAt(cmp.Or(asked.URL, program.at), "")
+	if err != nil || !door.IsThisMachine(remote.URL.Hostname()) {
 		return result, fmt.Errorf(`%w: the client must be on the node's machine, as at %s; for another, run %q`,
 			lanternway.ErrInvalid, program.at, "lanternway attach")
 	}
-	if asked.User != "" {
-		at.User = url.UserPassword(asked.User, asked.Password)
+	if asked.User+asked.Password != "" {
+		remote.Proxy, remote.URL.User = remote.URL.User, url.UserPassword(asked.User, asked.Password)
 	}
-	result, _, err = c.attach(ctx, attachment{program: asked.Client, at: at, undo: asked.Undo})
+	result, _, err = c.attach(ctx, attachment{program: asked.Client, remote: remote, undo: asked.Undo})
 	if err == nil {
 		return result, nil
 	}

@@ -121,9 +121,7 @@ func (b *batch) handOver(ctx context.Context, list []item) error {
 
 // entrust hands items to the node. If it is patient, it waits for a node that is busy or restarting.
 func (b *batch) entrust(ctx context.Context, items []item, patient bool) error {
-	order := b.order
-	order.Keys = keysIn(items)
-	progress, err := persist(patient, func() (api.Progress, error) { return b.Entrust(ctx, order) })
+	progress, err := persist(patient, func() (api.Progress, error) { return b.entrustKeys(ctx, keysIn(items)) })
 	if err != nil {
 		return err
 	}

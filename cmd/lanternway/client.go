@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
@@ -22,6 +23,13 @@ type client struct {
 	json bool
 	// findable says that it is enough for readers to get a record, where it cannot be saved.
 	findable bool
+	// network and light are set if a light client answers in place of a node.
+	network *lanternway.Network
+	light   *lanternway.LightClient
+	// via has the gateways that the user has named.
+	via []string
+	// impatient is for a command that tells of a node which is starting, and does not wait for it.
+	impatient bool
 }
 
 func newClient(cmd *cobra.Command) *client {
@@ -33,7 +41,10 @@ func newClient(cmd *cobra.Command) *client {
 			*at, err = configuredAPI()
 		}
 		c.Client = api.NewClient(*at)
-		c.Token = cmp.Or(givenToken(), c.Token)
+		c.Token, c.Verify = cmp.Or(givenToken(), c.Token), true
+		if !c.impatient {
+			c.awaitStart()
+		}
 		return err
 	}
 	return c

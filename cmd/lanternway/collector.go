@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// tightPace is by how many percent a huge heap may grow between collections.
-	tightPace = 15
+	// tightPace is by how many percent a huge heap may grow between collections, and busyPace one of open calls.
+	tightPace, busyPace = 15, 200
 	// Lists of full size make the heap large, and must fit in 15 MiB. One stranger's records can make it huge,
 	// and must fit in 64 MiB, of which the ceiling leaves room for the program's text.
 	largeHeap, hugeHeap, heapCeiling = 3 << 20, 16 << 20, 48 << 20
@@ -27,35 +28,53 @@ const (
 	reviewGap = 200 * time.Millisecond
 )
 
-// paceCollector has garbage collected sooner while the heap is large. On a small
-// one, that costs a tenth of the processor time and saves too little.
-func paceCollector(ctx context.Context, node *lanternway.Node) {
-	given := debug.SetMemoryLimit(-1)
-	for sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}; ; {
-		metrics.Read(sample)
+// followLoad fits the number of threads and the collector's pace to what the node is doing, until ctx ends.
+func followLoad(ctx context.Context, node *lanternway.Node, t *threads) {
+	given, paces := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
+	for {
 		calls := int64(max(runtime.NumGoroutine()-idleGoroutines, 0)) * callMemory
-		live := int64(sample[0].Value.Uint64()) - calls
-		summary := node.Summary()
-		switch {
-		case live > hugeHeap:
-			debug.SetGCPercent(hugePace(live, int64(sample[1].Value.Uint64())))
-		case calls > 0 || summary.Overload != "":
-			debug.SetGCPercent(200) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
-		case live > largeHeap:
-			debug.SetGCPercent(25)
-		default:
-			debug.SetGCPercent(100)
+		t.review(calls > 0)
+		if paces {
+			paceCollector(node.Summary(), calls, t.busy, given)
 		}
-		// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
-		// a ceiling. Only a node that itself publishes a great deal lives above it.
-		if live > heapCeiling*5/6 || summary.Published > largeLibrary {
-			debug.SetMemoryLimit(given)
-		} else {
-			debug.SetMemoryLimit(min(heapCeiling+2*calls, given))
+		// No collection may come when the load has gone.
+		wait, cancel := ctx, func() {}
+		if t.busy {
+			wait, cancel = context.WithTimeout(ctx, time.Second)
 		}
-		if !awaitCollection(ctx) {
+		awaitCollection(wait)
+		cancel()
+		if ctx.Err() != nil {
 			return
 		}
+	}
+}
+
+// paceCollector has garbage collected sooner while the heap is large. On a small one, that costs a tenth of the
+// processor time and saves too little. calls is the memory of the open calls, and given the user's limit.
+func paceCollector(summary lanternway.Summary, calls int64, busy bool, given int64) {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(sample)
+	all, scanned := int64(sample[0].Value.Uint64()), int64(sample[1].Value.Uint64())
+	live := all - calls
+	switch {
+	case busy: // Much of the heap may be remembered members, who cost the collector nothing.
+		debug.SetGCPercent(int(max(busyPace*min(hugeHeap+scanned, all)/max(all, 1), tightPace)))
+	case live > hugeHeap:
+		debug.SetGCPercent(hugePace(live, scanned))
+	case calls > 0 || summary.Overload != "":
+		debug.SetGCPercent(busyPace) // Waiting calls make the heap large, and a tighter pace would keep them waiting.
+	case live > largeHeap:
+		debug.SetGCPercent(25)
+	default:
+		debug.SetGCPercent(100)
+	}
+	// A burst of garbage, as from compacting a full store, outruns any pace. So there is also
+	// a ceiling. Only a node that itself publishes or looks up a great deal lives above it.
+	if busy || live > heapCeiling*5/6 || summary.Published > largeLibrary {
+		debug.SetMemoryLimit(given)
+	} else {
+		debug.SetMemoryLimit(min(heapCeiling+2*calls, given))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -17,21 +16,20 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/egress"
 )
 
-// A client that has been attached is given announceWait to make its first announce, which shows how it goes out.
-const announceWait, announceGap = 15 * time.Second, 100 * time.Millisecond
-
 func confirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm [PROGRAM ADDRESS...]",
 		Short: "Let the node publish its address for a BitTorrent or IPFS program",
 		Long: `Whatever the node publishes for a program shows every member the node's address.
-So it publishes only if it can see that the program leaves by the same address,
-and not through a VPN or a proxy. Where it cannot see that, you can confirm.
+So a program needs your word if this machine has ever had a VPN or another tunnel,
+unless the node was started with --interface. It also does if the node cannot see
+how it goes out, as in a container, or on macOS or Windows.
 
 Without arguments, this lists the programs, and says why any is withheld.
 With a program and the node's public addresses, it has that program published
-for as long as the node is at those. If you use no VPN and your address changes
-often, give "any" as the address.`,
+for as long as the node is at those. If your address changes often, give "any".
+That never covers leaving a VPN. A word that you give outside a VPN ends when
+one next comes up.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	c := newClient(cmd)
@@ -61,6 +59,9 @@ func printPrograms(programs []egress.Program) {
 		if p.Confirmed {
 			results.printf(" on your word")
 		}
+		if p.Confirmed && !p.Follows {
+			results.printf(", until the node's address changes")
+		}
 		results.println()
 		if p.Standing == egress.Withheld {
 			results.printf("  %s.\n  To publish, %s.\n", printable(p.Reason), p.Fix)
@@ -69,24 +70,15 @@ func printPrograms(programs []egress.Program) {
 }
 
 // offerToConfirm says so if a client that has just been attached is withheld, and at a terminal asks for the user's
-// word. announces says that the client has torrents for which it is about to call.
-func (c *client) offerToConfirm(ctx context.Context, client string, announces bool) error {
-	var its []egress.Program
-	for began := time.Now(); ; time.Sleep(announceGap) {
-		list, err := c.Programs(ctx)
-		if err != nil {
-			return err
-		}
-		its = slices.DeleteFunc(list.Programs, func(p egress.Program) bool { return !strings.HasPrefix(p.Name, client) })
-		if len(its) > 0 || !announces {
-			break
-		}
-		if time.Since(began) > announceWait {
-			fmt.Fprintln(os.Stderr, `The client has not announced yet. "lanternway confirm" will show whether it is published.`)
-			return nil
-		}
+// word.
+func (c *client) offerToConfirm(ctx context.Context, client string) error {
+	list, err := c.Programs(ctx)
+	if err != nil {
+		return err
 	}
-	its = slices.DeleteFunc(its, func(p egress.Program) bool { return p.Standing != egress.Withheld })
+	its := slices.DeleteFunc(list.Programs, func(p egress.Program) bool {
+		return !strings.HasPrefix(p.Name, client) || p.Standing != egress.Withheld
+	})
 	status, err := c.Status(ctx)
 	if err != nil || len(its) == 0 {
 		return err

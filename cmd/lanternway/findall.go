@@ -25,6 +25,8 @@ const (
 	partSize = api.MaxLookups / 2
 	// listedAhead is how many more items are read. The time left can be told once the list's end is among those.
 	listedAhead = 100_000
+	// maxBadStart is how many bad lines a list may begin with. Their messages come to about a megabyte.
+	maxBadStart = 4000
 	// A part waits gatherGap for each further item and gatherTime in all, so that a list that comes slowly is answered
 	// as it comes.
 	gatherGap, gatherTime = 20 * time.Millisecond, 500 * time.Millisecond
@@ -65,7 +67,7 @@ func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume
 		defer s.log.Close()
 	}
 	requests, ctx := errgroup.WithContext(ctx)
-	ready := s.keysOf(ctx, expand(args))
+	ready := s.keysOf(ctx, unlessNoList(expand(args)))
 	for range requestsAtOnce {
 		requests.Go(func() error {
 			for part := s.nextPart(ctx, ready); len(part) > 0; part = s.nextPart(ctx, ready) {
@@ -89,6 +91,25 @@ func (c *client) findAll(ctx context.Context, args []string, q api.Query, resume
 	fmt.Fprintf(os.Stderr, "%d found, %d not found, %d timed out\n",
 		s.outcomes[0], s.outcomes[exitNotFound], s.outcomes[exitFailed])
 	return s.gravest
+}
+
+// unlessNoList ends items with an error if they begin with thousands of bad ones, as from a file that is no list.
+func unlessNoList(items iter.Seq[item]) iter.Seq[item] {
+	return func(yield func(item) bool) {
+		seen, isList := 0, false
+		for it := range items {
+			seen, isList = seen+1, isList || it.err == nil
+			if !isList && seen > maxBadStart {
+				err := fmt.Errorf("%w: none of the first %d entries can be read, so the rest of the list is left out",
+					lanternway.ErrInvalid, maxBadStart)
+				yield(item{err: err})
+				return
+			}
+			if !yield(it) {
+				return
+			}
+		}
+	}
 }
 
 // keysOf hashes the files among items, several at a time, and reports the items that have no key.
@@ -182,7 +203,8 @@ func (s *search) ask(ctx context.Context, part []item) (rest []item, err error) 
 		if it.timedOut != nil && l.Status == http.StatusNotFound {
 			l = *it.timedOut
 		}
-		empty := l.Status == http.StatusNotFound || (l.Status == http.StatusGatewayTimeout && !saysCutOff(l.Detail))
+		unsure := l.Status == http.StatusGatewayTimeout && !saysCutOff(l.Detail)
+		empty := l.Status == http.StatusNotFound || (unsure && len(l.Unconfirmed) == 0)
 		if key, ok := it.asInfoHash(); ok && !it.listed && empty {
 			other := item{what: it.what, key: key, standsFor: it.key}
 			if l.Status != http.StatusNotFound {
@@ -230,12 +252,16 @@ func (s *search) report(it item, l api.Lookup) (err error) {
 		failure = api.ProblemOf(lanternway.ErrTimedOut)
 	}
 	s.show(failure, func() {
+		s.noteFallback(l.Report)
 		if l.Attacked {
 			warnOfAttack(line.Key)
 		}
 		_ = s.print(line, nil, func() {
 			for _, r := range l.Records {
 				results.printf("%s  %s%s\n", line.Key, recordLine(r), suffix)
+			}
+			for _, r := range l.Unconfirmed {
+				results.printf("%s  unconfirmed  %s%s\n", line.Key, recordLine(r), suffix)
 			}
 			if failure != nil {
 				results.printf("%s  %v%s\n", line.Key, failure, suffix)

@@ -63,7 +63,9 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 		return err
 	}
 	described := config.describe()
-	described.IsRelay = isRelay
+	described.IsRelay, described.ListFolders = isRelay, config.hasOurStrategy(changes)
+	var access map[string]any
+	described.Secret, access = config.withAccess()
 	reply, err := c.AttachKubo(ctx, described)
 	if err != nil {
 		return err
@@ -73,13 +75,22 @@ func (c *client) attachKubo(ctx context.Context, k kubo, isRelay bool) error {
 	}
 	maps.Copy(reply.Settings, config.routedBy(withoutPassword(c.URL)))
 	maps.Copy(reply.Settings, config.sharing())
+	maps.Copy(reply.Settings, access)
 	if err := changes.record(config, reply.Settings); err != nil {
 		return err
 	}
 	if err := k.configure(ctx, config, reply.Settings, isRelay); err != nil {
 		return err
 	}
+	maps.DeleteFunc(reply.Settings, hasPassword)
+	if gap := config.gapInStrategy(changes); gap != "" {
+		defer fmt.Fprintf(os.Stderr, "lanternway: note: under your %s %s. To have every pin and each file in it "+
+			"published at once, run \"ipfs config --json %[1]s null\" and then this again.\n", strategySetting, gap)
+	}
 	return c.print(reply, nil, func() {
+		if described.Secret != "" {
+			results.printf("Kubo's RPC API has a password, so the node has been given its own in %s.\n", authorizationsSetting)
+		}
 		relays, _ := reply.Settings[ipfs.RelaysSetting].([]any)
 		switch {
 		case isRelay:
@@ -114,9 +125,11 @@ func (c *client) detachKubo(ctx context.Context, k kubo) error {
 	}
 	maps.Copy(reply.Settings, config.unrouted())
 	maps.Copy(reply.Settings, changes.undone(config))
+	maps.Copy(reply.Settings, config.withoutAccess())
 	if err = k.configure(ctx, config, reply.Settings, false); err == nil {
 		err = os.RemoveAll(changesPath(config))
 	}
+	maps.DeleteFunc(reply.Settings, hasPassword)
 	return c.print(reply, err, func() {
 		results.println("Kubo has its own settings back, and stops using this node when you restart it.")
 		if was, changed := reply.Settings[autoConfSetting]; changed && was != false {
@@ -155,6 +168,9 @@ func (k kubo) run(ctx context.Context, input string, args ...string) ([]byte, er
 		return nil, hintedError{err, "it is safe to run this again"}
 	case ran && !hasRepo():
 		return nil, errNoRepo
+	case ran && bytes.Contains(failure.Stderr, []byte(authorizationsSetting)):
+		err = fmt.Errorf("the running Kubo wants one of the passwords in its %s", authorizationsSetting)
+		return nil, hintedError{err, "stop Kubo, and run this again"}
 	case ran:
 		err = fmt.Errorf("%s %s: %s", k, args[0], printable(string(bytes.TrimSpace(failure.Stderr))))
 		return nil, hintedError{err, "it is safe to run this again"}
@@ -172,7 +188,15 @@ func (k kubo) config(ctx context.Context) (config kuboConfig, err error) {
 	if err := json.Unmarshal(text, &config); err != nil {
 		return nil, fmt.Errorf("%s does not show its settings as Kubo does: %w", k, err)
 	}
-	return config, nil
+	if config.get(authorizationsSetting) != nil { // It is shown as empty, whatever it has.
+		var section any
+		text, err = k.run(ctx, "", "config", "API")
+		if err == nil {
+			err = json.Unmarshal(text, &section)
+		}
+		config["API"] = section
+	}
+	return config, err
 }
 
 // create makes a repository that stays out of the public network, also after it has been detached.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -26,6 +28,14 @@ const (
 	routersSetting  = "Routing.Routers"
 	methodsSetting  = "Routing.Methods"
 	autoConfSetting = "AutoConf.Enabled"
+	strategySetting = "Provide.Strategy"
+	// authorizationsSetting has the passwords of the RPC API, by the names of their users.
+	authorizationsSetting = "API.Authorizations"
+	accessSetting         = authorizationsSetting + "." + routerName
+
+	// ourStrategy announces each pin at once, and the node adds the files in folders.
+	// Kubo's default is every block, some 4,000 for each gigabyte.
+	ourStrategy = "roots"
 )
 
 // A kuboConfig is what "ipfs config show" prints. Its methods return settings by their names in "ipfs config".
@@ -142,9 +152,11 @@ func (c kuboConfig) unrouted() map[string]any {
 // sharing returns the settings without which Kubo would not provide its files, keep them published or exchange them.
 func (c kuboConfig) sharing() map[string]any {
 	settings := map[string]any{}
-	if name := "Provide.Strategy"; c.get(name) == nil {
-		// That is enough to fetch a file or a folder. The default is every block, some 4,000 for each gigabyte.
-		settings[name] = "roots"
+	if c.get(strategySetting) == nil {
+		settings[strategySetting] = ourStrategy
+	} else if c.walksPins() {
+		// Kubo otherwise leaves a new file to a shortcut that it takes only if it has a DHT.
+		settings["Import.FastProvideDAG"] = true
 	}
 	for _, name := range []string{"Provide.Enabled", "Bitswap.Libp2pEnabled", "Bitswap.ServerEnabled"} {
 		if c.has(name, false) {
@@ -157,4 +169,60 @@ func (c kuboConfig) sharing() map[string]any {
 		settings[intervalSetting] = ipfs.KubosPeriod.String()
 	}
 	return settings
+}
+
+// hasOurStrategy reports whether the user has left the choice of what is announced to attach.
+func (c kuboConfig) hasOurStrategy(changes kuboChanges) bool {
+	return !changes.isUsers(c, strategySetting)
+}
+
+func (c kuboConfig) strategyHas(part string) bool {
+	strategy, _ := c.get(strategySetting).(string)
+	return slices.Contains(strings.Split(strategy, "+"), part)
+}
+
+func (c kuboConfig) walksPins() bool { return c.strategyHas("pinned") || c.strategyHas("mfs") }
+
+// gapInStrategy says what a strategy of the user's own leaves unpublished, if anything.
+func (c kuboConfig) gapInStrategy(changes kuboChanges) string {
+	switch {
+	case c.hasOurStrategy(changes):
+	case c.strategyHas("pinned"):
+		return `Kubo announces at once only the last of several things in one "ipfs add", and the rest within 22 hours`
+	case c.strategyHas("roots"):
+		return "a file in a folder cannot be found by its own CID"
+	case c.strategyHas("mfs"):
+		return `Kubo keeps up only what is in "ipfs files", and not its pins`
+	}
+	return ""
+}
+
+// withAccess returns a password for the node and the setting that has it, if the user has put any on the RPC API.
+func (c kuboConfig) withAccess() (secret string, settings map[string]any) {
+	passwords := c.section(authorizationsSetting)
+	delete(passwords, routerName)
+	if len(passwords) == 0 {
+		return "", c.withoutAccess()
+	}
+	earlier, _ := c.get(accessSetting + ".AuthSecret").(string)
+	secret = cmp.Or(strings.TrimPrefix(earlier, "bearer:"), rand.Text())
+	var paths []string
+	for _, command := range ipfs.RPCCommands {
+		paths = append(paths, "/api/v0/"+command)
+	}
+	return secret, map[string]any{accessSetting: map[string]any{"AuthSecret": "bearer:" + secret, "AllowedPaths": paths}}
+}
+
+// withoutAccess returns the setting that takes the node's password away, if it has one.
+func (c kuboConfig) withoutAccess() map[string]any {
+	passwords := c.section(authorizationsSetting)
+	if passwords[routerName] == nil {
+		return nil
+	}
+	delete(passwords, routerName)
+	return map[string]any{authorizationsSetting: passwords}
+}
+
+func hasPassword(setting string, _ any) bool {
+	return strings.HasPrefix(setting, authorizationsSetting)
 }

@@ -63,7 +63,8 @@ func (changes kuboChanges) record(c kuboConfig, settings map[string]any) error {
 	for name, value := range settings {
 		earlier, changed := changes[name]
 		switch {
-		case name == routersSetting: // The user's routers stay, so there is nothing to remember.
+		case name == routersSetting, hasPassword(name, value):
+			// The user's own stay, so there is nothing to remember.
 		case changed && !changes.isUsers(c, name):
 			changes[name] = kuboChange{earlier.Was, value}
 		case !c.has(name, value), value == nil, name == routingSetting && c.unrouted() == nil:

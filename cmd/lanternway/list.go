@@ -35,6 +35,9 @@ is saved, and the name that it was provided or attached under.`,
 
 func printLibrary(page api.Published) {
 	for _, p := range page.Publications {
+		if p.ForVisitors {
+			p.Name = strings.TrimSpace(p.Name + " (visitors of the public tracker)")
+		}
 		results.println(strings.TrimSpace(fmt.Sprintf("%-64v  %-7s  %s", p.Key, savedOrNot(p.Saved), printable(p.Name))))
 	}
 	if page.Next == "" {

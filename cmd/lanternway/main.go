@@ -42,8 +42,10 @@ Exit codes: 0 done, 1 not found, 2 bad usage or input, 3 timed out or not saved,
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(devnetCommand(), networkCommand(), nodeCommand(), inviteCommand(), serviceCommand(),
+		shareCommand(), getCommand(), rareCommand(),
 		provideCommand(), withdrawCommand(), listCommand(), attachCommand(), confirmCommand(),
-		findCommand(), peerCommand(), pointerCommand(), blockCommand(), unblockCommand(), statusCommand())
+		findCommand(), peerCommand(), pointerCommand(), blockCommand(), unblockCommand(),
+		joinCommand(), forgetCommand(), membersCommand(), statusCommand())
 	root.SetFlagErrorFunc(usageError)
 	addVersionFlag(root)
 
@@ -72,10 +74,11 @@ func addVersionFlag(root *cobra.Command) {
 // exitCode blames the input for whatever did not come from a node.
 func exitCode(err error) int {
 	_, fromNode := errors.AsType[*api.Problem](err)
+	_, undelivered := errors.AsType[undeliveredError](err)
 	switch {
 	case errors.Is(err, api.ErrNoNode):
 		return exitNoNode
-	case errors.Is(err, lanternway.ErrTimedOut), errors.Is(err, errOutput):
+	case errors.Is(err, lanternway.ErrTimedOut), errors.Is(err, errOutput), undelivered:
 		return exitFailed
 	case errors.Is(err, lanternway.ErrNotFound):
 		return exitNotFound

@@ -59,6 +59,8 @@ Records are saved once 8 nodes that others can reach have joined.
 	flags := cmd.Flags()
 	flags.StringVarP(&out, "out", "o", "", "the `FILE` to write (default NAME.toml)")
 	flags.Uint8Var(&network.Puzzle.Difficulty, "difficulty", network.Puzzle.Difficulty, "each step of `N` doubles the work that an identity costs")
+	flags.StringArrayVar(&network.Gateways, "gateway", nil,
+		"the `URL` of a public gateway, for readers whose UDP is blocked; may be repeated")
 	flags.BoolVar(&network.Private, "private", false, "for a LAN or a VPN: allow private addresses, and any number of peers in a subnet")
 	return cmd
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/internal/gateway/follow"
 	"github.com/lanternway/lanternway/internal/gateway/ipfs"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
@@ -34,6 +35,8 @@ type nodeOptions struct {
 	tokenFile    string
 	receiptsFile string
 	bootstrap    []string
+	gateway      gatewayOptions
+	tracker      publicTracker
 }
 
 func nodeCommand() *cobra.Command {
@@ -85,6 +88,8 @@ over it. A node that is given --data reads one only if it is given --config too.
 	flags.StringVar(&o.receiptsFile, "receipts", "",
 		"a `FILE` to which the receipts of every saved record are added, as JSON lines")
 	homeFlags(cmd, &o.config)
+	o.gateway.addFlags(cmd)
+	o.tracker.addFlag(cmd)
 	// These marks guide shell completion, and say which settings are paths.
 	cobra.CheckErr(errors.Join(cmd.MarkFlagDirname("data"), cmd.MarkFlagFilename("receipts"),
 		cmd.MarkFlagFilename("config", "toml"), cmd.MarkFlagFilename("network", "toml"), cmd.MarkFlagFilename("token-file")))
@@ -113,6 +118,14 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer server.Close()
+	if err := o.gateway.listen(o.config.Interface, log); err != nil {
+		return err
+	}
+	defer o.gateway.close()
+	if err := o.tracker.listen(o.config.Interface); err != nil {
+		return err
+	}
+	defer o.tracker.close()
 	o.config.WhileMinting = func(client *lanternway.LightClient) func() {
 		log.Info("lookups are answered while the identity is minted", "url", server.URL())
 		return server.Meanwhile(client)
@@ -133,7 +146,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 		return err
 	}
-	slim(ctx, node)
+	slim(ctx, node, o.tracker.address != "")
 	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), leasesHint}
@@ -142,7 +155,12 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return hintedError{errors.Join(err, node.Close()), programsHint}
 	}
+	lists, err := follow.Open(node, o.config.Dir, log)
+	if err != nil {
+		return hintedError{errors.Join(err, node.Close()), followedHint}
+	}
 	go leases.EndSilent(ctx)
+	o.tracker.serve(ctx, node, leases, log)
 	torrents := tracker.New(node, leases, rule)
 	router := ipfs.New(node, leases, rule)
 	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()
@@ -150,7 +168,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		log.Warn(`Kubo gets no introductions until you run "lanternway attach kubo" again`, "error", err)
 	}
 	defer answerCallers(ctx, node, torrents, router)()
-	server.Open(doors(node, rule, torrents, router, server))
+	server.Open(doors(node, leases, rule, lists, torrents, router, server))
 	// A node that keeps to loopback has no use for it, and a devnet needs such TCP ports for its APIs.
 	if !node.Addr().Addr().IsLoopback() {
 		if port, err := torrents.Listen(); err != nil {
@@ -159,10 +177,12 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			defer port.Close()
 		}
 	}
+	o.gateway.serve(node)
 	log.Info("started", "network", node.Network().Name, "peer", node.Key(), "listen", node.Addr(), "api", server.URL(), "data", o.config.Dir)
 
 	<-ctx.Done()
 	defer log.Info("stopped")
+	lists.Close()
 	rule.Close() // A node that has stopped has no addresses, which would look like a change.
 	return node.Close()
 }
@@ -183,10 +203,13 @@ func answerCallers(
 
 // doors returns the node's own API, and those that other programs speak.
 func doors(
-	node *lanternway.Node, rule *egress.Rule, torrents *tracker.Tracker, router *ipfs.Router, server *api.Server,
+	node *lanternway.Node, leases *lease.Table, rule *egress.Rule, lists *follow.Follower,
+	torrents *tracker.Tracker, router *ipfs.Router, server *api.Server,
 ) *http.ServeMux {
 	mux := api.RoutesThrough(node, node, torrents.Refusals, router.Refusals, server.Refusals, rule)
+	api.MountFollowed(mux, lists)
 	mux.Handle(api.ProgramsPath, api.ProgramsOf(rule))
+	mux.Handle(api.SharesPattern, api.SharesOf(node, leases, rule))
 	mux.Handle(api.AttachPath, api.Attaches((&client{Client: server.Client()}).attachForPage))
 	mux.Handle(api.ReleasePath, api.Releases(torrents.Release))
 	mux.Handle(api.KuboPath, api.KuboOf(router))
@@ -217,6 +240,8 @@ const leasesHint = `see that the file belongs to the user who runs the node; if 
 
 const programsHint = `see that the file belongs to the user who runs the node; if it is damaged, see that your VPN is up if you use one, rename the file and start again; programs are then published at their next call`
 
+const followedHint = `see that the file belongs to the user who runs the node; if it is damaged, rename it, start again, and run "lanternway block --follow" for each list`
+
 const networkHint = `get a link from a member, who runs "lanternway invite"; or pass a network file with --network, or found a network with "lanternway network new NAME"`
 
 func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.Node, error) {
@@ -233,15 +258,15 @@ func (o *nodeOptions) start(ctx context.Context, log *slog.Logger) (*lanternway.
 	return node, err
 }
 
-// slim fits the runtime to a node that has minted. The protocol runs one step
-// at a time, and each further thread costs memory and spins when it wakes.
-func slim(ctx context.Context, node *lanternway.Node) {
-	if os.Getenv("GOMAXPROCS") == "" {
+// slim fits the runtime to a node that has minted. A node at home has little to
+// do at once, and each further thread costs memory and spins when it wakes. A public tracker
+// keeps its threads, since its load allocates nothing and so goes unnoticed.
+func slim(ctx context.Context, node *lanternway.Node, keepsThreads bool) {
+	t := threads{follow: os.Getenv("GOMAXPROCS") == "" && !keepsThreads}
+	if t.follow {
 		runtime.GOMAXPROCS(1)
 	}
-	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, node)
-	}
+	go followLoad(ctx, node, &t)
 	relaxTimers()
 	go mapInHugePages() // It may have to read the whole program from the disk.
 	debug.FreeOSMemory()

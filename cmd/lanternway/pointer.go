@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ read it by the name that is printed. A VALUE of - is read from standard input.`,
 		value := api.Value{Value: &text}
 		value.TTLSeconds, value.Renew = terms()
 		saved, err := c.SetPointer(cmd.Context(), args[0], value)
-		if c.findable && onlyShortOfHolders(err) {
+		if onlyShortOfHolders(err) {
 			return c.printUnsavedPointer(cmd.Context(), "published", args[0], err)
 		}
 		return c.printPointed("saved", saved, err)
@@ -81,7 +82,7 @@ func withdrawPointerCommand() *cobra.Command {
 	c.findableFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		saved, err := c.WithdrawPointer(cmd.Context(), args[0])
-		if c.findable && onlyShortOfHolders(err) {
+		if onlyShortOfHolders(err) {
 			return c.printUnsavedPointer(cmd.Context(), "withdrawn", args[0], err)
 		}
 		return c.printPointed("withdrawn", saved, err)
@@ -98,11 +99,16 @@ func (c *client) printPointed(did string, p api.Pointer, err error) error {
 	})
 }
 
+// printUnsavedPointer names a pointer that readers get. That is a success only with --findable.
 func (c *client) printUnsavedPointer(ctx context.Context, did, label string, shortage error) error {
 	s, err := c.Status(ctx)
-	return c.print(api.ProblemOf(shortage), err, func() {
+	err = c.print(api.ProblemOf(shortage), err, func() {
 		results.printf("%s %v/%s but not saved yet\n", did, s.Peer, label)
 	})
+	if c.findable {
+		return err
+	}
+	return cmp.Or(err, shortage)
 }
 
 func getPointerCommand() *cobra.Command {
@@ -123,11 +129,15 @@ func getPointerCommand() *cobra.Command {
 		if errors.Is(err, lanternway.ErrNotFound) && asGiven != label && usertext.Unwrap(asGiven) == label {
 			p, err = c.FindPointer(cmd.Context(), owner, asGiven)
 		}
+		c.noteFallback(p.Report)
 		if p.Attacked {
 			warnOfAttack("the pointer")
 		}
 		if errors.Is(err, lanternway.ErrNotFound) {
 			err = hintedError{err, fmt.Sprintf("that peer has no live pointer with the label %q", label)}
+		}
+		if !c.json {
+			printUnconfirmed(&results, err)
 		}
 		return c.print(p, err, func() { printValue(p.Value) })
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"golang.org/x/term"
 )
 
 // A progress is a bar on the last line of a terminal. Where standard error is
@@ -31,15 +33,25 @@ func newListProgress() *progress {
 
 // show says that a share of the work is done, from 0 to 1.
 func (p *progress) show(share float64, text string) {
-	const width, period = 20, 5 * time.Second
+	const period = 5 * time.Second
 	if p.terminal {
-		full := int(share * width)
-		line := fmt.Sprintf("[%-*s] %s", width, strings.Repeat("=", full), text)
+		columns, _, _ := term.GetSize(int(os.Stderr.Fd())) // It is 0 if that is not known.
+		line := barOf(share, text, columns)
 		p.drawn, _ = fmt.Fprintf(os.Stderr, "\r%-*s", max(p.drawn-1, 0), line) // The last one may have been longer.
 	} else if time.Since(p.shown) >= period {
 		p.shown = time.Now()
 		p.tell(text)
 	}
+}
+
+// barOf returns a line that does not wrap, since a carriage return would then leave its start behind.
+func barOf(share float64, text string, columns int) string {
+	const width = 20
+	line := fmt.Sprintf("[%-*s] %s", width, strings.Repeat("=", min(max(int(share*width), 0), width)), text)
+	if columns > 0 && len(line) >= columns-1 {
+		return fmt.Sprintf("%.*s", max(columns-2, 0), text)
+	}
+	return line
 }
 
 // clear makes way for other output.

@@ -42,12 +42,7 @@ func provideCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		offer := api.Offer{Addresses: *addresses}
 		offer.TTLSeconds, offer.Renew = terms()
-		err := c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
-		if (err == nil || onlyShortOfHolders(err)) && len(*addresses) == 0 && !c.json {
-			fmt.Fprintln(os.Stderr, "lanternway: note: others can see that you have it, but not fetch it, since a node serves no files; "+
-				"seed it as a torrent, or say where it is served with --address")
-		}
-		return err
+		return c.publishAll(cmd.Context(), args, api.Batch{Offer: offer})
 	}
 	return cmd
 }
@@ -73,7 +68,7 @@ func withdrawCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw WHAT...",
 		Short: "Say that it no longer does",
-		Long:  "End this node's record for some content, and wait until that is saved.\n\n" + whatHelp + listHelp,
+		Long:  withdrawHelp + whatHelp + listHelp,
 		Args:  takes(cobra.MinimumNArgs(1)),
 	}
 	c := newClient(cmd)
@@ -88,8 +83,14 @@ const provideHelp = `Say that this node has some content, and wait until that is
 
 A node serves no files, so --address says where another program does. For a
 BitTorrent client on port 6881 that is /ip4/0.0.0.0/tcp/6881, in which the node
-fills in your public address. The names of files stay on this machine, for
+fills in your public address. Without --address, a key keeps the addresses that
+you have given it before. The names of files stay on this machine, for
 "lanternway list" and the status page.
+
+`
+
+const withdrawHelp = `End this node's record for some content, and wait until that is saved. A path also
+stands for all that was provided from it before, even if it has been edited or deleted.
 
 `
 
@@ -109,6 +110,10 @@ type job struct {
 	order api.Batch
 	done  string
 	bar   *progress
+
+	origins origins
+	// addressless says that some key is provided without an address.
+	addressless atomic.Bool
 
 	// unsaved counts those that readers get all the same.
 	total, saved, unsaved int
@@ -130,10 +135,11 @@ type outcome struct {
 // publishAll returns the gravest failure.
 func (c *client) publishAll(ctx context.Context, args []string, order api.Batch) error {
 	j := &job{client: c, order: order, done: "saved", bar: newListProgress()}
+	run := j.provide
 	if order.Withdraw {
-		j.done = "withdrawn"
+		j.done, run = "withdrawn", j.withdraw
 	}
-	if err := j.run(ctx, expand(args)); err != nil {
+	if err := run(ctx, args); err != nil {
 		j.fail(err)
 	}
 	var rest string
@@ -149,23 +155,32 @@ func (c *client) publishAll(ctx context.Context, args []string, order api.Batch)
 	if j.total != 1 {
 		fmt.Fprintf(os.Stderr, "%d of %d %s%s\n", j.saved, j.total, j.done, rest)
 	}
+	inEffect := j.gravest == nil || onlyShortOfHolders(j.gravest)
+	if inEffect && j.addressless.Load() && !c.json {
+		note("others can see that you have it, but not fetch it, since a node serves no files; " +
+			`seed it as a torrent, say where it is served with --address, or use "lanternway share --listen"`)
+	}
 	return j.gravest
 }
 
-func (j *job) run(ctx context.Context, items iter.Seq[item]) error {
+func (j *job) provide(ctx context.Context, args []string) error {
 	b := &batch{job: j}
-	for part := range oneForEachKey(items, readAhead) {
-		if j.order.Withdraw {
-			part = j.withTorrents(ctx, j.withoutUnknownPrivate(ctx, part))
-		}
-		j.total += len(part)
-		if j.total <= shortList {
-			j.oneByOne(ctx, part)
-		} else if err := b.handOver(ctx, part); err != nil {
+	for part := range oneForEachKey(expand(args), readAhead) {
+		if err := b.begin(ctx, part); err != nil {
 			return err
 		}
 	}
 	return b.await(ctx)
+}
+
+// begin publishes a part of a short list, and hands that of a long one to the node.
+func (b *batch) begin(ctx context.Context, part []item) error {
+	b.total += len(part)
+	if b.total > shortList {
+		return b.handOver(ctx, part)
+	}
+	b.oneByOne(ctx, part)
+	return nil
 }
 
 // withoutUnknownPrivate lets a private torrent be withdrawn if the node has published it, and otherwise leaves it out
@@ -241,13 +256,11 @@ func (j *job) oneByOne(ctx context.Context, list []item) {
 
 // leave hands an item to the node, unless it is for once only and so not to be tried again. It returns why it is not saved.
 func (j *job) leave(ctx context.Context, it item, why error) error {
-	order := j.order
-	if order.Renew != nil && !*order.Renew {
+	if j.order.Renew != nil && !*j.order.Renew {
 		return why
 	}
-	order.Keys = []lanternway.Key{it.key}
 	unnamed := j.name(ctx, it)
-	_, err := j.Entrust(ctx, order)
+	_, err := j.entrustKeys(ctx, []lanternway.Key{it.key})
 	return cmp.Or(err, unnamed, why)
 }
 
@@ -256,20 +269,31 @@ func (j *job) publish(ctx context.Context, o *outcome) {
 		o.saved, o.err = j.Withdraw(ctx, o.key)
 	} else {
 		o.unnamed = j.name(ctx, o.item)
-		o.saved, o.err = j.Provide(ctx, o.key, j.order.Offer)
+		orders, err := j.ordersFor(ctx, o.key)
+		o.err = err
+		if err == nil {
+			o.saved, o.err = j.Provide(ctx, o.key, orders[0].Offer)
+		}
 	}
 	o.hopeless = errors.Is(o.err, api.ErrNoNode) || errors.Is(o.err, lanternway.ErrInvalid)
 }
 
-// name tells the node what items are called. A record is of use without a name, so a failure stops no publish.
+// name tells the node what items are called, and where they are. A record is of use without a name, so a failure
+// stops no publish.
 func (j *job) name(ctx context.Context, items ...item) error {
-	names := map[lanternway.Key]string{}
+	if j.order.Withdraw {
+		return nil
+	}
+	names, paths := map[lanternway.Key]string{}, map[lanternway.Key]string{}
 	for _, it := range items {
-		if it.name != "" && !j.order.Withdraw {
+		if it.name != "" {
 			names[it.key] = it.name
 		}
+		if it.isFile {
+			paths[it.key] = j.origins.of(it.what)
+		}
 	}
-	if err := j.SetNames(ctx, names); err != nil {
+	if err := j.SetNamesAndPaths(ctx, names, paths); err != nil {
 		return fmt.Errorf("the node has not kept %s: %w", count(len(names), "name"), err)
 	}
 	return nil

@@ -27,7 +27,9 @@ import (
 
 // releases are the commits whose data folders must open whole. Add each new release, and change nothing else.
 // Each has the features that it lacks.
-var releases = map[string][]string{"4aabb97": {"tracker"}, "3bba735": {"claims"}, "29c9538": nil}
+var releases = map[string][]string{
+	"4aabb97": {"tracker"}, "3bba735": {"claims"}, "29c9538": nil, "664b5929": nil, "48d5d43a": nil,
+}
 
 func TestUpgradingFromEachRelease(t *testing.T) {
 	t.Parallel()
@@ -83,11 +85,9 @@ func upgrade(t *testing.T, old string, sameProtocol bool, lacks ...string) {
 	}
 	c.awaitServing(members)
 	newcomer := c.join("lanternway", members[0])
-	newcomer.expect(left)
-	newcomer.expect(kept)
-	if _, err := newcomer.Find(t.Context(), withdrawn.Key, api.Query{}); !errors.Is(err, lanternway.ErrNotFound) {
-		t.Errorf("a withdrawn record gives %v", err)
-	}
+	newcomer.expectAfterRestarts(left.Key, left)
+	newcomer.expectAfterRestarts(kept.Key, kept)
+	newcomer.expectAfterRestarts(withdrawn.Key)
 	checkPrograms(newcomer)
 	if again := members[1].provide("kept"); again.Seq <= kept.Seq {
 		t.Errorf("version %d follows %d", again.Seq, kept.Seq)
@@ -99,7 +99,7 @@ func upgrade(t *testing.T, old string, sameProtocol bool, lacks ...string) {
 		m.restart("lanternway")
 	}
 	c.awaitServing(members)
-	c.join("lanternway", members[0]).expect(left)
+	c.join("lanternway", members[0]).expectAfterRestarts(left.Key, left)
 	members[0].expect(members[1].provide("raised"))
 }
 
@@ -303,6 +303,30 @@ func (m *member) expect(saved api.Saved) {
 	if err != nil || len(answer.Records) != 1 || answer.Records[0].Owner != saved.Owner || answer.Records[0].Seq < saved.Seq {
 		m.c.Fatalf("%s finds %+v, %v; want %+v", m.name, answer.Records, err, saved.Record)
 	}
+}
+
+// expectAfterRestarts is for members that have all just been away, and may still be waiting for one who has left.
+// Every answer must show exactly the wanted records, settled or unconfirmed, and one must settle.
+func (m *member) expectAfterRestarts(key lanternway.Key, want ...api.Saved) {
+	m.c.Helper()
+	m.c.await(m.name+" has a settled answer", func() bool {
+		answer, err := m.Find(m.c.Context(), key, api.Query{})
+		records := answer.Records
+		problem, ok := errors.AsType[*api.Problem](err)
+		unsettled := ok && problem.Status == http.StatusGatewayTimeout && problem.Reason != ""
+		if unsettled {
+			records = problem.Unconfirmed
+		}
+		same := func(r api.Record, saved api.Saved) bool { return r.Owner == saved.Owner && r.Seq >= saved.Seq }
+		settled := err == nil
+		if len(want) == 0 {
+			settled = errors.Is(err, lanternway.ErrNotFound)
+		}
+		if settled == unsettled || !slices.EqualFunc(records, want, same) {
+			m.c.Fatalf("%s finds %+v, %v; want %+v", m.name, records, err, want)
+		}
+		return settled
+	})
 }
 
 func (m *member) awaitFinding(codes ...string) {

@@ -18,13 +18,14 @@ func statusCommand() *cobra.Command {
 		Args: takes(cobra.NoArgs), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	c := newClient(cmd)
+	c.impatient = true
 	check := cmd.Flags().Bool("check", false, "print one word, and exit with 3 unless the node is doing its job")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *check {
 			health, err := c.Health(cmd.Context())
 			return c.print(health, err, func() { results.println(health.Code) })
 		}
-		s, err := c.Status(cmd.Context())
+		s, err := c.Diagnose(cmd.Context())
 		return c.print(s, err, func() { printStatus(s, withoutPassword(c.URL)) })
 	}
 	return cmd

@@ -56,6 +56,7 @@ func awaitKeys(
 		switch {
 		case errors.Is(err, lanternway.ErrTimedOut):
 			note(printable(err.Error()))
+			printUnconfirmed(os.Stderr, err)
 		case err != nil || len(page.Records) > 0:
 			return page, err
 		default:

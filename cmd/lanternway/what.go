@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,8 +35,8 @@ type item struct {
 	others []lanternway.Key
 	// private marks a private torrent.
 	private bool
-	// inFolder marks a file that the user has named only by its folder.
-	inFolder bool
+	// isFile says that what is the path of a regular file, and inFolder that the user has named only its folder.
+	isFile, inFolder bool
 	// listed marks a key from a list. standsFor is the key that the user gave, if this is another reading of it.
 	listed    bool
 	standsFor lanternway.Key
@@ -108,12 +110,36 @@ func expand(args []string) iter.Seq[item] {
 				}
 				continue
 			}
-			for entry := range keylist.Read(os.Stdin, isPath) {
-				if !all(itemsInEntry(entry)) {
+			var comments passedOver
+			for entry := range keylist.Read(stdin, isPath) {
+				if errors.Is(entry.Err, keylist.ErrComment) {
+					comments.add(fmt.Sprintf("line %d of the list", entry.Line))
+				} else if !all(itemsInEntry(entry)) {
 					return
 				}
 			}
+			comments.tell(keylist.ErrComment.Error())
 		}
+	}
+}
+
+// stdin is where a list comes from.
+var stdin = bufio.NewReader(os.Stdin)
+
+// passedOver counts things that are left out on purpose, so that one note tells of them all.
+type passedOver struct {
+	first string
+	count int
+}
+
+func (p *passedOver) add(what string) { p.first, p.count = cmp.Or(p.first, what), p.count+1 }
+
+func (p *passedOver) tell(why string) {
+	switch {
+	case p.count == 1:
+		fmt.Fprintf(os.Stderr, "lanternway: note: passed over %s: %s\n", printable(p.first), why)
+	case p.count > 1:
+		fmt.Fprintf(os.Stderr, "lanternway: note: passed over %s and %d more like it: %s\n", printable(p.first), p.count-1, why)
 	}
 }
 
@@ -162,7 +188,7 @@ func itemsInEntry(e keylist.Entry) []item {
 			where = fmt.Sprintf("line %d of the list", e.Line)
 		}
 		err := fmt.Errorf("%s: %w", where, e.Err)
-		if errors.Is(err, lanternway.ErrInvalid) && e.Line > 0 {
+		if errors.Is(err, lanternway.ErrInvalid) && e.Line > 0 && !errors.Is(err, keylist.ErrMayBeRow) {
 			err = hintedError{err, noSuchFile + "; a line that begins with # is passed over"}
 		}
 		return []item{{what: where, err: err}}
@@ -211,6 +237,8 @@ func itemsInFolder(folder string) (items []item) {
 	absolute, _ := filepath.Abs(folder)
 	// With a separator at its end, the folder itself may be a link. An fs.FS would refuse names that are not UTF-8.
 	root := folder + string(filepath.Separator)
+	var leftOut passedOver
+	defer func() { leftOut.tell(filekey.ErrBookkeeping.Error()) }()
 	_ = filepath.WalkDir(root, func(file string, entry fs.DirEntry, err error) error {
 		within, _ := filepath.Rel(folder, file)
 		switch isHidden := file != root && strings.HasPrefix(filepath.Base(file), "."); {
@@ -218,7 +246,10 @@ func itemsInFolder(folder string) (items []item) {
 			items = append(items, item{what: file, err: fmt.Errorf("in %s: %w", folder, err)})
 		case isHidden && entry.IsDir():
 			return fs.SkipDir
-		case !isHidden && entry.Type().IsRegular():
+		case isHidden || !entry.Type().IsRegular():
+		case filekey.IsBookkeeping(filepath.ToSlash(filepath.Join(absolute, within))):
+			leftOut.add(file)
+		default:
 			it := itemInFile(file, path.Join(filepath.Base(absolute), filepath.ToSlash(within)))
 			it.inFolder = true
 			items = append(items, it)
@@ -240,9 +271,9 @@ func itemInFile(file, name string) item {
 	defer f.Close()
 	m, err := filekey.Glance(printable(file), f)
 	if err != nil || len(m.Keys) == 0 {
-		return item{what: file, name: name, err: err}
+		return item{what: file, name: name, isFile: true, err: err}
 	}
 	it := itemOf(file, m.Content)
-	it.private = m.Private
+	it.private, it.isFile = m.Private, true
 	return it
 }

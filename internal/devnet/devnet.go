@@ -8,14 +8,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/host/child"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -27,6 +31,8 @@ const ListName = "nodes.json"
 const (
 	// startTime is how long the nodes have to find each other.
 	startTime = 2 * time.Minute
+	// stopTime is how long a node has to stop by itself.
+	stopTime = 3 * time.Second
 	// seeds is how many nodes the network file names, so that none is indispensable.
 	seeds = 8
 )
@@ -42,6 +48,14 @@ type Node struct {
 	Command []string `json:"command"`
 }
 
+func (n Node) log() string { return n.Data + ".log" }
+
+func (n Node) lastWords() string {
+	log, _ := os.ReadFile(n.log())
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return "  " + strings.Join(lines[max(len(lines)-3, 0):], "\n  ")
+}
+
 // A Devnet is a set of running nodes. It does not restart those that die.
 type Devnet struct {
 	Dir   string
@@ -49,7 +63,7 @@ type Devnet struct {
 
 	program   string
 	ports     ports
-	processes []*process
+	processes []*child.Process
 }
 
 // Start runs program, the lanternway command, once for each node, and returns
@@ -138,7 +152,7 @@ func (d *Devnet) launch() error {
 	}
 	n := Node{API: "http://" + apiAddr, Listen: listen, Data: filepath.Join(d.Dir, strconv.Itoa(len(d.Nodes)+1))}
 	n.Command = []string{d.program, "node", "--data", n.Data, "--network", d.networkPath(), "--listen", listen, "--api", apiAddr}
-	p, err := run(n.Command, n.Data+".log")
+	p, err := child.Start(exec.Command(n.Command[0], n.Command[1:]...), n.log())
 	if err != nil {
 		return err
 	}
@@ -158,10 +172,10 @@ func (d *Devnet) await(ctx context.Context, ready func(api.Status) bool) error {
 				break
 			}
 			select {
-			case <-p.ended:
-				return fmt.Errorf("node %d stopped; its log ends:\n%s", i+1, p.lastWords())
+			case <-p.Ended():
+				return fmt.Errorf("node %d stopped; its log ends:\n%s", i+1, d.Nodes[i].lastWords())
 			case <-ctx.Done():
-				return fmt.Errorf("waiting for node %d to serve: %w; its log ends:\n%s", i+1, ctx.Err(), p.lastWords())
+				return fmt.Errorf("waiting for node %d to serve: %w; its log ends:\n%s", i+1, ctx.Err(), d.Nodes[i].lastWords())
 			case <-time.After(20 * time.Millisecond):
 			}
 		}
@@ -173,7 +187,7 @@ func (d *Devnet) await(ctx context.Context, ready func(api.Status) bool) error {
 func (d *Devnet) stop() {
 	var stopping sync.WaitGroup
 	for _, p := range d.processes {
-		stopping.Go(p.stop)
+		stopping.Go(func() { p.StopWithin(syscall.SIGTERM, stopTime) })
 	}
 	stopping.Wait()
 	d.ports.release()

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -199,7 +200,7 @@ func TestStrangersCannotSlowTheBacklog(t *testing.T) {
 func FuzzHostileRequests(f *testing.F) {
 	f.Add(uint64(0))
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		w, m := newWorld(t, 12), mangler{rand.New(rand.NewPCG(seed, 0)), map[reflect.Type][]reflect.Value{}}
+		w, m := newWorld(t, 12), mangler{rand.New(rand.NewPCG(testseed.Mix(seed), 0)), map[reflect.Type][]reflect.Value{}}
 		target, s, r := w.nodes[1], w.stranger(), w.nodes[2].save(provide(0))
 		scope := wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
 		for range 100 {
@@ -207,7 +208,7 @@ func FuzzHostileRequests(f *testing.F) {
 			for _, body := range []wire.Request{
 				&wire.Ping{}, &wire.Find{}, &wire.Sync{Range: keyspace.All, Filter: []byte{1}}, &wire.Knock{},
 				&get, &wire.Store{Record: r}, &wire.Probe{}, &wire.Introduce{Contact: s.contact},
-				&wire.Beat{}, &wire.Who{}, &wire.Seek{Peer: w.nodes[2].contact.ID},
+				&wire.Beat{}, &wire.Who{}, &wire.Clients{}, &wire.Seek{Peer: w.nodes[2].contact.ID},
 				&wire.Fetch{From: w.nodes[2].contact.Position, Get: get}, &wire.Compare{Scope: scope, Parts: 16}, &wire.Pull{Scope: scope, Have: []uint32{1}},
 				&wire.Recall{Point: get.Point, Limit: 1},
 				&wire.Get{Page: get.Page, Cached: r.Key()}, &wire.Get{Have: get.Have, Cached: r.Key()},

@@ -31,7 +31,7 @@ func TestAPeerThatComesBackCatchesUpBeforeItSpeaks(t *testing.T) {
 			spoke := 0
 			w.rewrite([]*node{back}, func(_ *node, reply *wire.Packet) {
 				answer, ok := reply.Body.(*wire.Answer)
-				if _, signed := reply.Body.(*wire.Stored); signed || ok && (answer.Replica || len(answer.Records) > 0) {
+				if _, signed := reply.Body.(*wire.Stored); signed || ok && (answer.Replica || !answer.Filling) {
 					if spoke++; !back.has(newest) {
 						t.Fatalf("it sent a %T before it had caught up", reply.Body)
 					}

@@ -5,10 +5,12 @@ package dht
 import (
 	"errors"
 	"net/netip"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -52,6 +54,29 @@ func TestAFounderThatIsRestoredElsewhereFromItsFirstDayDeniesNoSavedKey(t *testi
 		if n.expect(content(1)); len(n.find(content(0)).Records) != 1 {
 			t.Error("the key is not found once a member has followed the founder's name")
 		}
+	}
+}
+
+// Its new address shows that it is not where it was the only member.
+func TestAFounderOnADiskImageOfItsFirstDayDeniesNoSavedKey(t *testing.T) {
+	t.Parallel()
+	for _, late := range []bool{false, true} {
+		w, founder, image := firstDaysBackup(t, 11, nil)
+		delete(image, disk.Copied(false))
+		founder.contact.Addr = newMachine
+		if late {
+			founder.startBeforeItsAddress(image)
+			w.run(10 * time.Second)
+			connect := founder.startBeforeItsAddress(founder.saved)
+			w.run(10 * time.Second)
+			connect()
+		} else {
+			founder.restartOn(image)
+		}
+		readers := []*node{founder, w.add().start()}
+		w.expectNoDenial(readers, 2*time.Minute)
+		founder.restartOn(founder.saved)
+		w.expectNoDenial(readers, time.Minute)
 	}
 }
 
@@ -99,7 +124,7 @@ func TestAFounderThatIsRestoredBehindAnotherRouterDeniesNoSavedKey(t *testing.T)
 	founder.restartOn(backup)
 	w.add().start()
 	w.run(time.Minute)
-	knownbug.Shows(t, "first-day-backup", errors.Is(founder.find(content(0)).Err, ErrNotFound), "a saved key is not found")
+	w.expectNoDenial([]*node{founder, w.nodes[len(w.nodes)-1]}, 10*time.Minute)
 }
 
 // startBeforeItsAddress restarts a peer on a machine that has no address yet. The function that it returns gives it one.
@@ -200,7 +225,7 @@ func TestAFounderThatIsRestoredFromWhenItsFriendsWereBehindRoutersDeniesNoSavedK
 	founder.contact.Addr = newMachine
 	founder.restartOn(backup)
 	w.run(time.Minute)
-	knownbug.Shows(t, "first-day-backup", errors.Is(founder.find(content(0)).Err, ErrNotFound), "a saved key is not found")
+	w.expectNoDenial([]*node{founder, w.add().start()}, 10*time.Minute)
 }
 
 func TestAFoundersWaitForItsMembersBeginsWithItsAddress(t *testing.T) {
@@ -221,16 +246,53 @@ func TestAFoundersWaitForItsMembersBeginsWithItsAddress(t *testing.T) {
 	}
 }
 
-// The founder stops doubting when it lists 8 members, before it has their records or the newcomer knows of them.
 func TestANewcomerDeniesNoSavedKeyAsAMovedFounderFindsItsCommunity(t *testing.T) {
 	t.Parallel()
-	w, founder, newcomer := movedFounder(t, 12, true)
-	w.run(time.Minute + 1850*time.Millisecond)
-	w.nodes[2].SetBootstrap([]wire.Contact{founder.contact})
-	denied := false
-	for began := w.now; !denied && w.now.Sub(began) < 40*time.Second; w.run(100 * time.Millisecond) {
-		founder.await(founder.Lookup(w.now, Query{Key: content(0)}))
-		denied = errors.Is(newcomer.await(newcomer.Lookup(w.now, Query{Key: content(0)})).Err, ErrNotFound)
+	for timing := range 12 {
+		w, founder, newcomer := movedFounder(t, 12, true)
+		w.run(time.Minute + 1850*time.Millisecond + time.Duration(timing*430)*time.Millisecond)
+		w.nodes[2].SetBootstrap([]wire.Contact{founder.contact})
+		var calls []Call
+		for began := w.now; w.now.Sub(began) < 40*time.Second; w.run(100 * time.Millisecond) {
+			calls = append(calls, newcomer.Lookup(w.now, Query{Key: content(0)}))
+			newcomer.drain()
+		}
+		for i, call := range calls {
+			if errors.Is(newcomer.await(call).Err, ErrNotFound) {
+				t.Fatalf("at timing %d, lookup %d denies a saved key", timing, i)
+			}
+		}
+		newcomer.expect(content(1))
 	}
-	knownbug.Shows(t, "founder-rejoins", denied, "a saved key is not found")
+}
+
+func TestALoneFounderOfAnEarlierReleaseKeepsItsDoubtOrItsCertainty(t *testing.T) {
+	t.Parallel()
+	anHourAgo := strconv.FormatInt(worldBegins.Add(-time.Hour).UnixMilli(), 10)
+	for name, c := range map[string]struct {
+		key, value string
+		lost       bool
+	}{
+		"where it was":          {aloneAtKey, "10.0.0.1 192.168.1.2", false},
+		"on another machine":    {aloneAtKey, "10.7.7.7", true},
+		"that was lost":         {"lost-since", anHourAgo, true},
+		"that is lost no more":  {"lost-until", anHourAgo, false},
+		"that had no addresses": {"passes", "16", false},
+	} {
+		w := newWorld(t, 1)
+		founder := w.nodes[0]
+		founder.stop()
+		delete(founder.saved, Entry{Shelf: disk.Peers, Key: "lineage"})
+		founder.saved[Entry{Shelf: disk.Peers, Key: c.key}] = c.value
+		for range 2 {
+			founder.restartOn(founder.saved)
+			w.run(time.Second)
+			if founder.Lost() != c.lost {
+				t.Errorf("a founder %s is lost: %t", name, !c.lost)
+			}
+		}
+		if strings.HasPrefix(c.key, "lost") && founder.saved[Entry{Shelf: disk.Peers, Key: c.key}] != "" {
+			t.Errorf("a founder %s still has %q", name, c.key)
+		}
+	}
 }

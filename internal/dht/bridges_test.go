@@ -5,6 +5,7 @@ package dht
 import (
 	"errors"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -131,5 +132,41 @@ func TestAnOwnerWithOnlyIPv6SavesAtTheFewMembersWhoHaveThat(t *testing.T) {
 	w.run(2 * time.Minute)
 	for key := range 24 {
 		owner.save(provide(key))
+	}
+}
+
+func TestWhatIsSavedInTheLesserIPVersionIsNotDeniedWhileItsBridgeStaysBusy(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 121, func(i int, n *node) {
+		if i == 0 {
+			n.also = publicV6(i)
+		} else if i%3 == 0 {
+			n.contact.Addr = publicV6(i)
+		}
+	})
+	w.run(2 * time.Minute)
+	owner, reader, keys := w.nodes[3], w.nodes[1], 80
+	busy := func(kinds ...wire.Body) {
+		w.intercept(w.nodes[:1], func(x *exchange) {
+			if slices.ContainsFunc(kinds, func(k wire.Body) bool { return reflect.TypeOf(k) == reflect.TypeOf(x.request) }) {
+				x.reply.Body = &wire.Refusal{Reason: wire.Busy}
+			}
+		})
+	}
+	busy(&wire.Fetch{}, &wire.Delegate{})
+	if r := owner.await(owner.Publish(w.now, renewed(0))); !errors.Is(r.Err, ErrFewHolders) {
+		t.Fatalf("with no word from the other side, a call gave %v", r.Err)
+	}
+	busy(&wire.Fetch{})
+	for key := 1; key < 8; key++ {
+		saved := owner.save(renewed(key))
+		reader.expect(content(key), saved)
+	}
+	owner.handOver(archive(keys, renewed(0))[8:]...)
+	owner.workDownTo(0)
+	for key := range keys {
+		if reader.expect(content(key), owner.publisher.Latest(content(key))); !owner.hasSaved(content(key)) {
+			t.Fatalf("key %d is not saved", key)
+		}
 	}
 }

@@ -35,7 +35,7 @@ func (w *world) bulkReader(uploadCap int) *bulkReader {
 func (r *bulkReader) read(atOnce int) {
 	for ; len(r.open) < atOnce; r.begun++ {
 		i := r.begun % 80
-		r.open[r.LookupInBulk(r.clock(), Query{Key: content(i)})] = i
+		r.open[r.FindInBulk(r.clock(), Search{Keys: []record.Key{content(i)}})] = i
 		r.drain()
 	}
 	r.w.step()

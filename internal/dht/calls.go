@@ -10,10 +10,13 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/paging"
 	"github.com/lanternway/lanternway/internal/dht/presence"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -30,9 +33,15 @@ type Result struct {
 	Early bool
 	// Records are a lookup's answer, or the one record that was saved.
 	Records []record.Record
+	// Unconfirmed are the records of a lookup that has timed out. They keep every promise but freshness.
+	Unconfirmed []record.Record
+	// Reason says why a lookup has timed out, or is Unsure.
+	Reason Reason
 	// Dead are the withdrawals and the expired versions that a lookup has seen. The lab holds it to them.
 	Dead []record.Record
-	// Next is the Query.From of a lookup's next page, or zero.
+	// Cursor is the Search.Cursor for more records of a Find, or empty if there are none.
+	Cursor string
+	// Next is the Query.From of a Lookup's next page, or zero.
 	Next query.Cursor
 	// Unsure says that the page has all that is to be had for now, though there may be more.
 	Unsure bool
@@ -46,7 +55,16 @@ type Result struct {
 	Steps []lookup.Step
 	// Presence is set if it asked who is online. Its cost is included in Cost.
 	Presence presence.Findings
+	// Releases answer Identify.
+	Releases map[identity.Key]string
+
+	found *paging.Answer
+	// unsaved are those of a shard's versions that few holders have, and that its parent must keep.
+	unsaved []record.Record
 }
+
+// A Reason is why a lookup could not be settled. Its String is for programs, and its Sentence for users.
+type Reason = lookup.Reason
 
 // The ways in which a call can fail. A Result's error may wrap one with details.
 var (
@@ -75,34 +93,6 @@ const (
 	LookupTime  = query.Deadline
 	PublishTime = publish.Deadline
 )
-
-// Lookup starts a search for live records.
-func (p *Peer) Lookup(now time.Time, q Query) Call { return p.search(now, q, false) }
-
-// LookupInBulk is Lookup for a key of a long list. It waits behind single calls, and is not turned away for the length
-// of its queue, so the caller must keep that short.
-func (p *Peer) LookupInBulk(now time.Time, q Query) Call { return p.search(now, q, true) }
-
-func (p *Peer) search(now time.Time, q Query, bulk bool) Call {
-	return p.lookUp(now, q, bulk, func(c *call) {
-		early := func(records []record.Record) { p.calls.tell(c, Result{Early: true, Records: records}) }
-		looked := p.watches.Begin(&q)
-		done := func(a query.Answer, found presence.Findings) {
-			if a.Err == ErrTimedOut { //nolint:errorlint // One that is wrapped has its reason already.
-				a.Err = p.whyTimedOut()
-			}
-			p.lookedUp(a)
-			c.job.Cost = c.job.Cost.Plus(found.Cost)
-			looked(a)
-			p.calls.tell(c, Result{Err: a.Err, Records: a.Records, Dead: a.Dead, Next: a.Next, Unsure: a.Unsure, Attacked: a.Attacked, Steps: a.Steps, Presence: found})
-		}
-		if q.Online {
-			c.stop = p.checker.Search(&p.reader, &c.job, q, early, done).Stop
-		} else {
-			c.stop = p.reader.Read(&c.job, q, early, func(a query.Answer) { done(a, presence.Findings{}) }).Stop
-		}
-	})
-}
 
 // Publish starts to save a new version of one of the peer's provider records.
 // Publishes under one key take effect in the order of their calls.
@@ -171,19 +161,6 @@ func (p *Peer) Returnable(now time.Time, records []record.Record) []record.Recor
 	return p.reader.Marks.ReturnableAt(now, records)
 }
 
-func (p *Peer) lookUp(now time.Time, q Query, bulk bool, begin func(*call)) Call {
-	c := p.open(now, wire.ForLookup)
-	c.job.Bulk = bulk
-	if !p.admitsLookup(q.Key, bulk) {
-		p.watches.Begin(&q)(query.Answer{Err: ErrBusy})
-		p.calls.tell(c, Result{Err: ErrBusy})
-	} else {
-		begin(c)
-	}
-	p.env.RunDue()
-	return c.id
-}
-
 func (p *Peer) open(now time.Time, purpose wire.Purpose) *call {
 	p.Wake(now)
 	p.roll.joiner.Hurry()
@@ -191,34 +168,26 @@ func (p *Peer) open(now time.Time, purpose wire.Purpose) *call {
 }
 
 func (p *Peer) busy(purpose wire.Purpose) bool {
-	return p.calls.active() > maxCalls || p.ep.Delay(purpose) > maxDelay[purpose]
+	return p.calls.active() > p.callLimit() || p.ep.Delay(purpose) > maxDelay[purpose]
 }
 
 func (p *Peer) whyTimedOut() error {
-	switch {
+	switch v := p.View(); {
 	case p.guide != nil:
 		return p.whyLightTimedOut()
-	case p.alone():
+	case v.Link == view.Alone:
 		return fmt.Errorf("%w: %w: %w", ErrTimedOut, ErrNoPeers, ErrAlone)
-	case p.ep.Shunned():
+	case v.Link == view.Shunned:
 		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrClock)
 	case p.roll.Size() == 0 || p.env.Since(p.watch.heard) > LookupTime/2:
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
-	case p.roll.book.Doubt().Short && p.Role() != Joining:
+	case v.Trust >= view.Short && p.Role() != Joining:
 		return fmt.Errorf("%w: %w", ErrTimedOut, publish.ErrUnintroduced)
 	case p.ep.Strained():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errSlow)
 	}
 	return ErrTimedOut
 }
-
-// alone reports whether the peer knows of nobody, and nobody has come to it.
-func (p *Peer) alone() bool {
-	return p.watch.visited.IsZero() && p.roll.Zone.Len() == 0 && len(p.roll.book.Entrances(2)) == 0
-}
-
-// maxCalls bounds the calls in progress. More may be waiting for the disk, until it syncs or is found to fail.
-const maxCalls = 1024
 
 // maxDelay is the longest that a call is expected to queue. One that would wait longer is turned
 // away at once, so that those that are taken have time to finish.
@@ -241,6 +210,8 @@ type call struct {
 	// stop ends a lookup. cancelled says that nobody waits for a publish any more.
 	stop      func()
 	cancelled bool
+	// abort ends a Find with a result.
+	abort func(error)
 }
 
 func (cs *calls) add(purpose wire.Purpose) *call {
@@ -265,6 +236,7 @@ func (cs *calls) tell(c *call, r Result) {
 }
 
 func (cs *calls) close(c *call) {
+	c.abort = nil
 	c.stop = nil // Requests that are still out refer to the job, and must not keep the whole lookup alive.
 	if delete(cs.open, c.id); len(cs.open) == 0 {
 		cs.open = nil // A map never shrinks.

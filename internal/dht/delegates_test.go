@@ -261,3 +261,30 @@ func TestADelegateIsNoAmplifier(t *testing.T) {
 		t.Errorf("one host has a delegate send %d bytes a second", rate)
 	}
 }
+
+func TestALotsReceiptsGoBeyondTheClosestEightWhoMayBePlaced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	owner, lots := w.add(), 0
+	owner.adjust = func(cfg *Config) {
+		cfg.OnSaved = func(r record.Record, receipts []record.Receipt) {
+			if len(receipts[0].Lot) == 0 {
+				return
+			}
+			lots++
+			placed := w.closest(r.Key())[:2*record.Quorum]
+			isHonest := func(receipt record.Receipt) bool {
+				return !slices.ContainsFunc(placed, func(n *node) bool { return n.contact.Key == receipt.Peer })
+			}
+			if !slices.ContainsFunc(receipts, isHonest) {
+				t.Errorf("all %d receipts are from the closest %d", len(receipts), len(placed))
+			}
+		}
+	}
+	owner.start()
+	w.run(time.Minute)
+	owner.handOver(archive(100, renewed(0))...)
+	if owner.workDownTo(0); lots == 0 {
+		t.Error("no record has gone in a lot")
+	}
+}

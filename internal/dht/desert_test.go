@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -363,10 +364,10 @@ func TestANewcomerWaitsForTheSilentNoLongerThanItMust(t *testing.T) {
 	kill(d.doomed)
 	d.run(time.Minute)
 	newcomer := d.add().startWith(d.survivor.contact)
-	if d.run(rpc.RipeAfter); newcomer.ep.Gauge.AliveRate() < rpc.Plenty {
+	if d.run(rpc.RipeAfter); newcomer.ep.Gauge.AliveRate() < threat.Plenty {
 		t.Error("it has not waited for slow members")
 	}
-	if d.run(4 * time.Second); newcomer.ep.Gauge.AliveRate() >= rpc.Plenty {
+	if d.run(4 * time.Second); newcomer.ep.Gauge.AliveRate() >= threat.Plenty {
 		t.Error("it is still waiting")
 	}
 }
@@ -434,7 +435,7 @@ func TestPollsBeforeANewcomerHasItsListLeaveEnoughForAfterwards(t *testing.T) {
 	for !newcomer.roll.Knows(newcomer.contact.Position) && d.now.Sub(began) < 5*time.Minute {
 		d.run(time.Second)
 	}
-	if d.run(rpc.RipeAfter + 5*time.Second); newcomer.ep.Gauge.AliveRate() >= rpc.Plenty {
+	if d.run(rpc.RipeAfter + 5*time.Second); newcomer.ep.Gauge.AliveRate() >= threat.Plenty {
 		t.Errorf("it still takes %.0f%% of the members to be alive", 100*newcomer.ep.Gauge.AliveRate())
 	}
 }

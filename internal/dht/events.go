@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -31,6 +32,7 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 			p.warner.Visited(q)
 			p.table.Visited(q.Asker())
 			p.roll.joiner.Visited(q.Asker())
+			p.roll.clients.Visited()
 		}
 		p.repairer.Heard()
 		p.recheck(q.Asker())
@@ -44,7 +46,9 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 func (p *Peer) dispatch(q *rpc.Inquiry) {
 	switch m := q.Body.(type) {
 	case *wire.Ping:
-		q.Reply(&wire.Pong{})
+		q.Reply(p.ep.Gauge.Pong())
+	case *wire.Identify:
+		q.Reply(&wire.Identified{Release: p.release})
 	case *wire.Find:
 		q.Reply(p.adviser.List(q, m, p.table))
 	case *wire.Get:
@@ -71,6 +75,8 @@ func (p *Peer) dispatch(q *rpc.Inquiry) {
 		p.serveForward(q, m)
 	case *wire.Sync:
 		p.roll.ServeSync(q, m)
+	case *wire.Clients:
+		p.roll.clients.Serve(q, m)
 	case *wire.Announce:
 		p.roll.announcer.ServeAnnounce(q, m)
 	case *wire.Compare:
@@ -117,6 +123,8 @@ func (p *Peer) noteVisit(c wire.Contact) {
 	}
 	if e, listed := p.roll.Get(c.Position); listed && e.ID() == c.ID {
 		p.repairer.FallBehind()
+	} else {
+		p.recallClients(away)
 	}
 }
 
@@ -136,7 +144,7 @@ func (p *Peer) serveGet(q *rpc.Inquiry, get *wire.Get) {
 // The client may be listed for half an hour yet, and publishers must not wait for it.
 // A peer whose clock most members refuse is no member to them either. Whoever asks it shares the error, and may not have noticed.
 func (p *Peer) asSigner(q *rpc.Inquiry) *rpc.Inquiry {
-	if p.Role() == Client || p.ep.Shunned() {
+	if p.Role() == Client || p.linkState() == view.Shunned {
 		q.Refuse(wire.NoMember)
 		unanswered := *q
 		q, unanswered.Reply = &unanswered, func(wire.Body) {}
@@ -167,7 +175,7 @@ func (p *Peer) recheck(c wire.Contact) {
 // duty returns what the peer owes for a point. One that is not open may still be listed and
 // asked, and must then sign and vouch for nothing, as its role says. Nor may a founder that has yet to hear from its first callers.
 func (p *Peer) duty(point keyspace.Point) storage.Duty {
-	if p.Role() < CatchingUp || p.roll.joiner.AskingBack() {
+	if p.Role() < CatchingUp || p.holding() == view.AskingBack {
 		return min(p.repairer.Duty(point), storage.Behind)
 	}
 	return p.repairer.Duty(point)
@@ -176,19 +184,20 @@ func (p *Peer) duty(point keyspace.Point) storage.Duty {
 // replied tells the parts that a peer has answered.
 func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 	if refusal, ok := reply.Body.(*wire.Refusal); ok && refusal.Reason == wire.BadClock {
-		p.nat.RefusedClock(from.ID)
+		p.nat.Clocks.Refused(from.ID)
 		return // We cannot work together.
 	}
 	p.link.replied(from)
 	p.noteClock()
-	if _, listed := p.roll.Get(from.Position); p.link.hails(from) && !listed {
+	_, identified := reply.Body.(*wire.Identified)
+	if _, listed := p.roll.Get(from.Position); (p.link.hails(from) || identified) && !listed {
 		return // A client's sign of life does not end the absence from the members.
 	}
 	away := p.env.Since(p.watch.heard)
 	// Nor does any other reply of a stranger's, if the link has worked all along. The peer is then the last member,
 	// and has nobody to catch up with. A stranger that is a member after all is listed before its next reply.
 	lastMember := away > offlineAfter && !p.link.upSince.After(p.watch.heard) && !p.roll.book.Remembers(from.ID)
-	if p.env.Outside(from.Addr) && !lastMember {
+	if p.env.Outside(from.Addr) && !lastMember && !p.isFellowClient(from) {
 		if p.watch.heard = p.env.Now(); away > offlineAfter {
 			p.comeBack(away)
 		}
@@ -200,6 +209,7 @@ func (p *Peer) replied(from wire.Contact, reply *wire.Packet) {
 		p.table.TurnedAway(from)
 	} else {
 		p.table.Visited(from)
+		p.noteReply(from.Position)
 	}
 	silent := p.table.Silent(from.Position)
 	if p.table.Replied(from); silent && !p.table.Silent(from.Position) {
@@ -276,6 +286,11 @@ func (p *Peer) moved() {
 // takePlace has a peer that strangers can reach listed and caught up, once it knows its zone.
 // Every peer sends its heartbeats.
 func (p *Peer) takePlace() {
+	if p.isShard {
+		p.roll.joiner.Trim(true)
+		return
+	}
+	p.holdOwn()
 	told := p.publisher.PublicIPs()
 	open := p.openAmong(told)
 	listedAt := open
@@ -327,6 +342,8 @@ type watch struct {
 	// pulse is never far off, since a pause shows only in a timer that is late.
 	pulse  timer.Timer
 	outage outage
+	// wasClient says that the peer has been one since it was last the only holder.
+	wasClient bool
 }
 
 func (p *Peer) startWatch() {
@@ -341,15 +358,11 @@ func (p *Peer) startWatch() {
 			w.outage.review(p.env, p.ep.Gauge.ResponseRate(), p.publisher)
 		}
 		p.publisher.Review(p.table.AnsweringSize)
+		p.ep.Gauge.SetSize(p.roll.Size())
 		p.ep.Gauge.Tick()
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)
 	p.env.Every(savePeriod, p.env.Rand, p.roll.save)
-}
-
-// deaf reports whether the peer has heard nobody for half of the time after which others would take it for dead.
-func (p *Peer) deaf() bool {
-	return min(p.env.Since(p.watch.heard), p.env.Since(p.watch.visited)) > rpc.RipeAfter/2
 }
 
 // keepInTouch asks those who last answered, when no reply has come for a while. Where few members are left, routine requests can all go
@@ -372,7 +385,8 @@ func (p *Peer) askAnswerers() {
 
 // callBack tells a last member, whose clients answer, from one that hears requests and whose own datagrams do not get out.
 func (p *Peer) callBack() {
-	if p.Role() >= CatchingUp && p.env.Since(p.watch.visited) < rpc.Tick && p.link.CutOff(p.env.Now().Add(-offlineAfter/3)) {
+	visited := p.env.Since(p.watch.visited) < rpc.Tick
+	if p.Role() >= CatchingUp && visited && p.View().CutOff(p.env.Now().Add(-offlineAfter/3)) {
 		p.link.Hail()
 	}
 }
@@ -386,20 +400,22 @@ func (p *Peer) setClock(now time.Time) {
 	if slept > pausedAfter {
 		p.env.Skip(slept)
 		p.publisher.Slept(slept)
+		p.repairer.Slept()
 	}
 	away := max(now.Sub(p.env.Next()), slept)
 	if p.env.MoveTo(now); away > pausedAfter {
 		p.watch.heard = now
 		p.cache.Clear()
+		p.repairer.Interrupted()
 		p.warner.Woke()
-		p.nat.ClockJumped()
+		p.nat.Clocks.Jumped()
 		p.comeBack(away)
 	} else if away > p.ep.Backlog() {
 		p.ep.SetBacklog(away) // Replies may have come in that time, and must be read before anyone is given up on.
 	}
 	if slept < -pausedAfter { // The clock has been set back.
 		p.publisher.SetBack(-slept)
-		p.nat.ClockJumped()
+		p.nat.Clocks.Jumped()
 		p.roll.announcer.Doubt()
 	}
 	if slept < -network.Skew { // Everyone has refused the peer meanwhile, and its members may all have seemed to lapse.
@@ -411,6 +427,10 @@ func (p *Peer) setClock(now time.Time) {
 func (p *Peer) comeBack(away time.Duration) {
 	p.env.After(0, p.publisher.Resume)
 	p.witness.Away()
+	p.recallClients(away)
+	if p.roll.Size() < record.Quorum {
+		p.ep.Gauge.Forgive() // All its polls have gone to the few who are back, and take long to replace.
+	}
 	if p.roll.Size() == 0 || p.roll.Zone.Len() <= 1 && p.roll.Lapsed.Len() == 0 && away < staleAfter {
 		return
 	}

@@ -222,9 +222,10 @@ func TestOneNeighbourWithEndlessNewsCannotDrawOutARestart(t *testing.T) {
 		n.kill()
 		return n.start().awaitServing()
 	}
+	// A slow neighbour may be honest, so any one gets 1.2 s however quickly the rest are through.
 	usual := restart(false, 0)
 	for _, wait := range []time.Duration{0, 500 * time.Millisecond, 2500 * time.Millisecond} {
-		if took := restart(true, wait); took > 4*usual {
+		if took := restart(true, wait); took > 2*time.Second || took > usual+1500*time.Millisecond {
 			t.Errorf("with news every %v a restart took %v, and %v beside a neighbour that behaves", wait, took, usual)
 		}
 	}

@@ -28,6 +28,23 @@ func forgottenOffer(t *testing.T) (w *world, owner *node, away []*node) {
 	return w, owner, away
 }
 
+// expectNothingShown fails if a lookup has any record, settled or not.
+func (n *node) expectNothingShown(key record.Key) {
+	n.w.Helper()
+	if r := n.find(key); len(r.Records)+len(r.Unconfirmed) > 0 {
+		n.w.Fatalf("a lookup gave %d records and %d unconfirmed ones", len(r.Records), len(r.Unconfirmed))
+	}
+}
+
+// expectOfferGone is for that network. The word of one earlier member does not end its founder's loss.
+func (w *world) expectOfferGone() {
+	w.Helper()
+	w.nodes[2].expectNothingShown(content(0))
+	w.nodes[0].forget(w.nodes[0])
+	w.run(time.Minute)
+	w.nodes[2].expect(content(0))
+}
+
 func TestAWithdrawalOutlastsAnOfferThatItsOwnerHasForgotten(t *testing.T) {
 	t.Parallel()
 	w, owner, away := forgottenOffer(t)
@@ -35,7 +52,7 @@ func TestAWithdrawalOutlastsAnOfferThatItsOwnerHasForgotten(t *testing.T) {
 	w.run(time.Hour)
 	away[0].start()
 	w.run(2 * time.Minute)
-	w.nodes[2].expect(content(0))
+	w.expectOfferGone()
 }
 
 func TestAShortUpdateOutlastsAForgottenOfferOnceItsHoldersHaveSeenThat(t *testing.T) {
@@ -46,7 +63,7 @@ func TestAShortUpdateOutlastsAForgottenOfferOnceItsHoldersHaveSeenThat(t *testin
 	w.run(2 * time.Minute)
 	away[0].start()
 	w.run(time.Hour)
-	w.nodes[2].expect(content(0))
+	w.expectOfferGone()
 }
 
 func TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway(t *testing.T) {
@@ -56,7 +73,10 @@ func TestAShortUpdateOutlastsAForgottenOfferWhoseHoldersStayAway(t *testing.T) {
 	w.run(20 * time.Minute)
 	away[0].start()
 	w.run(2 * time.Minute)
-	w.nodes[2].expect(content(0))
+	// The ten have only now learned of the other member, who is listed and may have more.
+	w.nodes[2].expectNothingShown(content(0))
+	w.run(15 * time.Minute)
+	w.expectOfferGone()
 }
 
 // The backup knows of a short offer, and not of the long one after it.
@@ -74,6 +94,11 @@ func TestAShortUpdateOutlastsAnOfferThatItsOwnersBackupLacks(t *testing.T) {
 	w.run(20 * time.Minute)
 	away[0].start()
 	w.run(2 * time.Minute)
+	// The other member that held the long offer is still listed, and may have more.
+	if r := w.nodes[2].find(content(0)); len(r.Records)+len(r.Unconfirmed) > 0 {
+		t.Error("the long offer is shown")
+	}
+	w.run(15 * time.Minute)
 	w.nodes[2].expect(content(0))
 }
 
@@ -152,8 +177,15 @@ func TestAnOwnerOffersAgainWhatTheFewMembersOfASmallCommunityHaveLost(t *testing
 			restore(backups)
 			w.run(2 * time.Minute)
 			reader.expect(content(0), changed)
-			reader.expect(content(1), withdrawn...)
 			reader.expect(content(2), added)
+			if size == 1 && !onlyNew {
+				// Its backup knows no other member, so it may be from before they came.
+				if r := reader.find(content(1)); !errors.Is(r.Err, ErrTimedOut) || len(r.Unconfirmed) > 0 {
+					t.Errorf("a withdrawn key gave %v, with %d unconfirmed records", r.Err, len(r.Unconfirmed))
+				}
+				members[0].forget(members[0])
+			}
+			reader.expect(content(1), withdrawn...)
 			if o, _ := owner.Owns(content(2)); o.Saved {
 				t.Error("it is called saved")
 			}
@@ -203,9 +235,15 @@ func TestAnOwnerBringsItsUpdatesToAMemberWhoIsOnOnlyOnceTheOthersAreOff(t *testi
 			late.start()
 			w.run(time.Minute)
 			for i := range keys {
-				reader.expect(content(i))
+				reader.expectNothingShown(content(i))
 			}
 			reader.expect(content(keys), owner.publisher.Latest(content(keys)))
+			if wait == time.Hour {
+				late.forget(others...) // They may have saved other owners' records.
+			}
+			for i := range keys {
+				reader.expect(content(i))
+			}
 		}
 	}
 }

@@ -277,17 +277,26 @@ func TestAReaderGoesOnAskingAHolderThatIsBusyForTwoSeconds(t *testing.T) {
 			x.reply.Body = &wire.Refusal{Reason: wire.Busy}
 		}
 	})
-	asked := 0
+	asked, read := 0, []record.Record(nil)
 	for _, want := range m.library[:updates] {
 		if asked == 5 || slices.ContainsFunc(m.returners, func(n *node) bool { return n.has(want) }) {
 			continue
 		}
 		asked, busyUntil = asked+1, m.now.Add(2*time.Second)
-		if !slices.Contains(m.returners[asked].find(want.Key()).Records, want) {
+		// The eight who are still off may have saved a later one, so the answer need not settle.
+		if r := m.returners[asked].find(want.Key()); !slices.Contains(slices.Concat(r.Records, r.Unconfirmed), want) {
 			t.Error("a lookup missed the update")
 		}
+		read = append(read, want)
 	}
 	if asked == 0 {
 		t.Fatal("all have been handed over")
+	}
+	for _, n := range m.nodes[1:9] {
+		n.startWith(m.holder.contact)
+	}
+	m.run(5 * time.Minute)
+	for i, want := range read {
+		m.returners[i].expect(want.Key(), want)
 	}
 }

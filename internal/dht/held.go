@@ -37,9 +37,6 @@ func (p *Peer) Fetched(now time.Time, reading disk.Reading) {
 // DiskErr returns why writes or reads fail, or soon may.
 func (p *Peer) DiskErr() error { return cmp.Or(p.journal.Err(), p.journal.Low(), p.journal.ReadErr()) }
 
-// Lost reports whether the peer has begun without its store, and has yet to find anyone who has its records.
-func (p *Peer) Lost() bool { return p.repairer.Lost() }
-
 // Held yields the copies in a span that the peer holds for others.
 func (p *Peer) Held(span wire.Span) iter.Seq[*storage.Brief] { return p.server.Briefs(span) }
 

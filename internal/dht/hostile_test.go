@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func FuzzHostileReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		w := newWorld(t, 24)
-		honest, m := w.nodes[:18], mangler{rand.New(rand.NewPCG(seed, 0)), map[reflect.Type][]reflect.Value{}}
+		honest, m := w.nodes[:18], mangler{rand.New(rand.NewPCG(testseed.Mix(seed), 0)), map[reflect.Type][]reflect.Value{}}
 		w.rewrite(w.nodes[18:], func(_ *node, reply *wire.Packet) { m.mangle(reflect.ValueOf(reply).Elem().FieldByName("Body")) })
 
 		newest := map[record.Key]map[*node]record.Record{content(0): {}, content(1): {}}

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Two members cannot save a record. But the second cannot tell the first one's records from saved ones.
+// Two members cannot save a record, but with six liars they can. So the second is waited for until it is found silent.
 func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 24)
@@ -38,16 +38,15 @@ func TestTwoMembersBehindALineThatWasDownLeaveNobodyInDoubt(t *testing.T) {
 	}
 	w.run(2 * time.Second)
 	kill(house)
-	timedOut := 0
+	died := w.now
 	for i, n := range others {
-		switch r := n.find(content(1000 + i)); {
-		case errors.Is(r.Err, ErrTimedOut):
-			timedOut++
-		case !errors.Is(r.Err, ErrNotFound):
-			t.Fatalf("a key without records gave %v", r.Err)
+		r := n.find(content(1000 + i))
+		for errors.Is(r.Err, ErrTimedOut) && w.now.Sub(died) < 30*time.Second {
+			w.run(time.Second)
+			r = n.find(content(1000 + i))
 		}
-	}
-	if timedOut > 0 {
-		t.Errorf("%d lookups of keys without records time out", timedOut)
+		if !errors.Is(r.Err, ErrNotFound) {
+			t.Fatalf("after %v a key without records gave %v", w.now.Sub(died), r.Err)
+		}
 	}
 }

@@ -135,7 +135,9 @@ func TestALiarCannotIntroduceANewcomerInAFoundersName(t *testing.T) {
 	}
 	w.rewrite(w.nodes[7:8], func(_ *node, reply *wire.Packet) {
 		if found, ok := reply.Body.(*wire.Found); ok {
-			found.Contacts[0] = wire.Contact{ID: given[0].ID, Addr: liar.contact.Addr}
+			// An abridged list may have no whole contact to replace.
+			rest := found.Contacts[min(1, len(found.Contacts)):]
+			found.Contacts = append([]wire.Contact{{ID: given[0].ID, Addr: liar.contact.Addr}}, rest...)
 		}
 	})
 	lie, posed := w.tap, false

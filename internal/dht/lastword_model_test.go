@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // The ledger's model has one row, and an owner who hears from the holders at once. This one plays random histories of a
@@ -65,7 +66,7 @@ func (p promised) renewed() bool { return p.port > 0 && p.until.IsZero() }
 const historyLifetime = 10 * time.Minute
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{stage: newStage(t), dice: rand.New(rand.NewPCG(seed, 0))}
+	h := &history{stage: newStage(t), dice: rand.New(rand.NewPCG(testseed.Mix(seed), 0))}
 	h.acts = h.chooseActs(seed)
 	if h.dice.IntN(2) == 0 {
 		h.owner = h.nodes[1]

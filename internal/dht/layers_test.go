@@ -14,14 +14,14 @@ const module = "github.com/lanternway/lanternway/internal/"
 
 // layers are the parts from the bottom up. A part may import only those of lower layers.
 var layers = [][]string{
-	{"env", "ledger"},
+	{"env", "ledger", "threat", "view"},
 	{"disk", "rpc"},
-	{"membership", "storage"},
-	{"nat", "routing"},
-	{"delegate", "lookup"},
-	{"light", "query", "replication"},
-	{"cache", "presence", "publish"},
-	{"intro", "watching"},
+	{"marks", "membership", "storage"},
+	{"census", "clocks", "routing"},
+	{"delegate", "lookup", "nat"},
+	{"light", "query", "quorum", "replication"},
+	{"cache", "consign", "presence"},
+	{"intro", "paging", "publish", "watching"},
 	{"."},
 }
 
@@ -29,7 +29,7 @@ var layers = [][]string{
 // sockets, files, locks or randomness of its own, so that a simulation replays exactly.
 var pure = []string{
 	module + "identity", module + "keyspace", module + "network", module + "recent", module + "record", module + "timer", module + "wire",
-	"bytes", "cmp", "container/heap", "crypto/sha256", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "maps",
+	"bytes", "cmp", "container/heap", "crypto/sha256", "encoding/base64", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "maps",
 	"math", "math/bits", "math/rand/v2", "net/netip", "slices", "sort", "strconv", "strings", "time", "unique",
 	module + "snug", "container/list", "github.com/tidwall/btree", "golang.org/x/time/rate",
 }

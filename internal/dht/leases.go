@@ -48,3 +48,13 @@ func (p *Peer) Await(now time.Time, key record.Key) Call {
 	p.env.RunDue()
 	return c.id
 }
+
+// memberAttendance is [publish.Needs.Attendance].
+func (p *Peer) memberAttendance() (answering, known int) {
+	live, lapsed := p.roll.Census()
+	answering = p.table.CountContacts()
+	if _, listed := p.roll.Get(p.env.Self.Position); listed {
+		answering++
+	}
+	return answering, live + lapsed
+}

@@ -21,6 +21,9 @@ var ErrNotLight = errors.New("the folder is a node's, and a light client needs o
 var errFewerThanLinked = errors.New("too few members answer for a network of the link's size, so they may all be fake; " +
 	"if this goes on, get a new link")
 
+var errNotBegun = errors.New("the link's peers answer, and know of no member yet; " +
+	"lookups work once the first node has joined the founder")
+
 var errGivenSilent = errors.New("a bootstrap peer has never answered, so the others may all be fake; " +
 	"use a link, or leave that peer out")
 
@@ -34,12 +37,15 @@ func newLight(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	p.guide = light.NewGuide(p.env, p.ep, p.table, link)
 
 	finder := &p.reader.Finder
-	finder.Directory, finder.Link, finder.Bootstrap = p.guide, p.guide, cfg.bootstrapKeys()
-	finder.Doubting, finder.Vouchers = p.guide.TakeCensus, link.Vouchers
+	finder.Directory, finder.Link = p.guide, p.guide
+	finder.Vouchers, finder.Census = link.Vouchers, nil
 	p.ep.Serve, p.ep.Sent = func(*rpc.Inquiry) {}, p.guide.Sent
 	p.ep.Replied = func(from wire.Contact, reply *wire.Packet) {
 		if _, refused := reply.Body.(*wire.Refusal); !refused {
 			p.noteClock()
+		}
+		if !reply.Busy && p.env.Rules.Allows(reply.To) {
+			p.seenAt[wire.IPOf(reply.To)].Vote(reply.To)
 		}
 		p.guide.Replied(from, reply)
 	}
@@ -72,6 +78,7 @@ func (p *Peer) restoreLight(saved iter.Seq[Entry]) error {
 	if nodes || from.namesPeer() {
 		return ErrNotLight
 	}
+	takeMarkers(peers) // They stay on the disk, for the node that may be minting there.
 	if len(peers) == 0 {
 		p.journal.Write(p.whose())
 		return nil
@@ -103,6 +110,8 @@ func (p *Peer) whyLightTimedOut() error {
 		return fmt.Errorf("%w: %w", ErrTimedOut, ErrNoPeers)
 	case p.guide.MissesGiven():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errGivenSilent)
+	case p.guide.KnowsOfNoMember():
+		return fmt.Errorf("%w: %w", ErrTimedOut, errNotBegun)
 	case p.guide.Unvouched():
 		return fmt.Errorf("%w: %w", ErrTimedOut, errFewerThanLinked)
 	}

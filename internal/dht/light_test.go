@@ -128,14 +128,22 @@ func TestALightClientKeepsItsMarksAndSoDoesTheNodeThatTakesItsDisk(t *testing.T)
 		}
 	}
 	w.run(2 * time.Minute)
+	showsOlder := func(n *node) bool {
+		r := n.find(content(0))
+		return slices.Contains(r.Records, older) || slices.Contains(r.Unconfirmed, older)
+	}
+	if !showsOlder(w.lightClient(12, members[:7], nil)()) {
+		t.Fatal("the members do not have the older version")
+	}
+	w.run(35 * time.Minute) // They know that their disks are copies, and wait for the owner until it has lapsed.
 	w.lightClient(12, members[:7], nil)().expect(content(0), older)
-	if r := start().find(content(0)); slices.Contains(r.Records, older) {
+	if showsOlder(start()) {
 		t.Error("after a restart, the light client went back to the older version")
 	}
 	minted := w.add()
 	minted.saved = n.backup()
 	minted.start().awaitServing()
-	if r := minted.find(content(0)); slices.Contains(r.Records, older) {
+	if showsOlder(minted) {
 		t.Error("the node went back to an older version than it had returned while minting")
 	}
 }

@@ -19,7 +19,6 @@ const maxCallers = 3
 type link struct {
 	env     *env.Env
 	ep      *rpc.Endpoint
-	book    *membership.Book
 	members *membership.Members
 	// callers have lately asked us something, the latest last. hailing are those of them whose replies are awaited.
 	callers, hailing []wire.Contact
@@ -27,22 +26,11 @@ type link struct {
 	lastReply, upSince time.Time
 }
 
-// CutOff reports whether there are other members, and no request since the given time has had a prompt reply from anyone.
-func (l *link) CutOff(since time.Time) bool {
-	return l.ep.GotThrough.Before(since) && l.book.KnowsOthers()
-}
-
-// Doubt returns what a newcomer's lookups must see signs of.
-func (l *link) Doubt() membership.Doubt { return l.book.Doubt() }
-
-// Listless reports whether the peer has no list of its own zone that it can rely on.
-func (l *link) Listless() bool { return !l.members.Knows(l.env.Self.Position) }
-
-// Misled reports whether the peer is a newcomer, and all the other members that it has ever listed have been caught lying.
-func (l *link) Misled() bool { return l.book.KnowsOnly(l.ep.Liar) }
-
 // OutOfReach returns the share of the members who have only an IP version that the peer lacks.
 func (l *link) OutOfReach() float64 { return l.members.OutOfReach() }
+
+// TakeCensus does nothing, since gossip counts the members.
+func (l *link) TakeCensus() {}
 
 // Hail asks the latest callers for a sign of life. Their addresses may be forged, so each is sent one Ping at a time.
 func (l *link) Hail() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -291,7 +292,7 @@ func TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing(t *testing.T) {
 		}
 	})
 	n := start()
-	if w.run(11 * time.Minute); !n.link.Doubt().Stuck {
+	if w.run(11 * time.Minute); n.View().Trust != view.Stuck {
 		t.Error("a home that is dense by chance would still settle a lookup")
 	}
 }

@@ -195,6 +195,43 @@ func TestAPageOfProvidersWhoHaveLeftIsReadPast(t *testing.T) {
 	}
 }
 
+func TestACallerWhoNeedsAFewLiveProvidersHasTheRestLeftUnchecked(t *testing.T) {
+	t.Parallel()
+	const enough = 3
+	w := newWorld(t, 40)
+	var providers []*node
+	for range wire.MaxLimit {
+		n := w.addAtHome(byPort).start()
+		n.save(renewed(0))
+		providers = append(providers, n)
+	}
+	find := func(reader *node, enough int) (online int, cost uint64) {
+		w.run(time.Minute) // The holders forget the heartbeats that the last reader has left.
+		r := reader.await(reader.Lookup(reader.clock(), Query{Key: content(0), Online: true, Enough: enough}))
+		if r.Err != nil || len(r.Records) != len(providers) {
+			t.Fatalf("there are %d records and the error %v", len(r.Records), r.Err)
+		}
+		for _, n := range providers {
+			switch state := r.Presence.States[n.contact.Key]; {
+			case state != presence.Unknown && (state == presence.Online) != (n.Peer != nil):
+				t.Errorf("a provider has the wrong state %d", state)
+			case state == presence.Online:
+				online++
+			}
+		}
+		return online, r.Presence.Cost.Packets
+	}
+	all, whole := find(w.nodes[1], 0)
+	if online, cost := find(w.nodes[2], enough); all != len(providers) || online < enough || 2*cost > whole {
+		t.Errorf("%d are found online for %d packets, and %d for %d without stopping", online, cost, all, whole)
+	}
+	kill(providers[:len(providers)-enough])
+	w.run(presence.Lifetime)
+	if online, _ := find(w.nodes[3], enough); online != enough {
+		t.Errorf("of the last %d providers, %d are found online", enough, online)
+	}
+}
+
 // shut has n hear only from those that it has sent to.
 func (n *node) shut() {
 	n.sentTo = map[netip.AddrPort]bool{}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -71,5 +70,9 @@ func TestAFoundersSecondMachineWorksWithoutAHairpin(t *testing.T) {
 	laptop.expect(content(0))
 	founder.await(founder.Publish(founder.clock(), provide(0)))
 	laptop.expect(content(0), founder.publisher.Latest(content(0)))
-	knownbug.Shows(t, "S7", len(laptop.Status(w.now).Addresses) == 0, "it has no public address to publish")
+	want := []netip.AddrPort{netip.AddrPortFrom(founder.contact.Addr.Addr(), 0)}
+	if got := laptop.Status(w.now).Addresses; !slices.Equal(got, want) {
+		t.Fatalf("it takes itself to be at %v, want %v", got, want)
+	}
+	founder.expect(content(1), laptop.offerUnsaved(renewed(1), ErrFewHolders))
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // These tests hold peers to the promises that overload costs no right answer, and that it ends with its cause.
@@ -20,7 +22,7 @@ type sharedLink struct {
 }
 
 func (w *world) shareLink(perSecond int) *sharedLink {
-	link, dice := &sharedLink{perSecond: perSecond}, rand.New(rand.NewPCG(1, 2))
+	link, dice := &sharedLink{perSecond: perSecond}, rand.New(rand.NewPCG(testseed.Mix(1), 2))
 	w.repeat(time.Second, func() { link.sent, link.lately = 0, link.sent })
 	w.tap = func(*node, Datagram) bool {
 		link.sent++
@@ -76,7 +78,7 @@ func newReading(t *testing.T, members, keys int) *reading {
 func TestLostDatagramsAreNotTakenForDeadHolders(t *testing.T) {
 	t.Parallel()
 	r := newReading(t, 48, 23)
-	w, dice := r.w, rand.New(rand.NewPCG(1, 2))
+	w, dice := r.w, rand.New(rand.NewPCG(testseed.Mix(1), 2))
 	w.tap = func(*node, Datagram) bool { return dice.IntN(5) == 0 }
 	r.run(30*time.Second, 48)
 	wiped := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Index(w.nodes, n)%2 == 0 })

@@ -14,6 +14,11 @@ type PublicAddress struct {
 
 // PublicAddresses returns at most one for each IP version, IPv4 first.
 func (p *Peer) PublicAddresses() (public []PublicAddress) {
+	for _, seen := range p.seenAt {
+		if ip := seen.Leading(); ip.IsValid() {
+			public = append(public, PublicAddress{ip, false})
+		}
+	}
 	for _, at := range p.nat.Addresses() {
 		public = append(public, PublicAddress{at.Addr(), p.nat.Confirmed(at)})
 	}

@@ -6,9 +6,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestPublishesAreSavedWhileHalfOfAnHonestNetworkIsOff(t *testing.T) {
@@ -27,20 +24,31 @@ func TestPublishesAreSavedWhileHalfOfAnHonestNetworkIsOff(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	t.Logf("%d of 160 are only findable", findable)
-	knownbug.Shows(t, "half-off-saves-little", findable > 0, "some publishes are findable and not saved")
+	if findable > 0 {
+		t.Errorf("%d of 160 are only findable", findable)
+	}
 }
 
-func TestALinkFromBeforeACollapseWorksWithoutItsMaker(t *testing.T) {
+// All of its link's peers answer but the maker, and they know of ten members where the link speaks of 40. In one history
+// they are Sybils, who would deny a saved key. In the other they are all who are left. Only a new link tells which.
+func TestANewcomerCannotTellWhatACollapseHasLeftFromAnIslandWithoutItsLinksMaker(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 60)
-	w.run(time.Minute)
-	left, size := w.nodes[:9:9], w.nodes[59].LinkSize()
-	left[1].save(renewed(0))
-	kill(w.nodes[len(left):])
-	w.run(2 * time.Hour)
-	n := w.invite(size, left[1:])()
-	w.run(10 * time.Minute)
-	knownbug.Shows(t, "link-from-before-a-collapse", errors.Is(n.find(content(0)).Err, publish.ErrUnintroduced),
-		"its lookups time out")
+	for _, areSybils := range []bool{true, false} {
+		w, mainland, _ := castaway(t, areSybils)
+		island := w.nodes[len(mainland):][:10]
+		network := island
+		if areSybils {
+			network = mainland[4:]
+		}
+		saved := network[5].save(renewed(2))
+		n := w.invite(40, island[:8])()
+		w.run(10 * time.Minute)
+		n.expectDoubt()
+
+		n.stop()
+		n.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = network[5].LinkSize(), network[5].contact.Key }
+		n.startWith(network[5].contact, network[6].contact)
+		w.run(10 * time.Second)
+		n.expect(content(2), saved)
+	}
 }

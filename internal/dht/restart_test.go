@@ -112,3 +112,41 @@ func TestAMemberThatHasToJoinAgainSignsNothingUntilItServes(t *testing.T) {
 		t.Errorf("the publish ended with %v, and a member that is %v has signed: %t", r.Err, member.Role(), signed)
 	}
 }
+
+// Nobody has caught up then, so no quorum cuts a round short.
+func TestALiarDoesNotKeepMembersFromServingAfterAllHaveRestarted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 14)
+	liar, honest := w.nodes[13:], w.nodes[:13]
+	r := honest[1].save(provide(1))
+	// It differs in every part, however small, and answers just in time.
+	w.intercept(liar, func(x *exchange) {
+		if compared, ok := x.reply.Body.(*wire.Compared); ok {
+			for i := range compared.Parts {
+				compared.Parts[i].Sum, compared.Parts[i].Count = w.rand.Uint64(), 1000
+			}
+			x.wait = 600 * time.Millisecond
+		}
+	})
+	var library []Intent
+	for k := range 600 {
+		library = append(library, provide(2+k))
+	}
+	honest[1].await(honest[1].Entrust(honest[1].clock(), library))
+	w.run(20 * time.Second)
+	for _, n := range honest {
+		n.sync()
+		n.kill()
+	}
+	for _, n := range honest {
+		n.start()
+	}
+	var took time.Duration
+	for _, n := range honest {
+		took += n.awaitServing()
+	}
+	if took > 10*time.Second {
+		t.Errorf("the last member served after %v", took)
+	}
+	honest[2].expect(content(1), r)
+}

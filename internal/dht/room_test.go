@@ -164,8 +164,14 @@ func TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone(t *testing.T) {
 			kill(signers[:7])
 			w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
 			w.run(time.Minute)
-			reader.expect(content(0))
+			// The eight who are unheard could have saved a record, so "not found" takes the last of them.
+			if r := reader.find(content(0)); len(r.Records)+len(r.Unconfirmed) > 0 || !errors.Is(r.Err, ErrUnsure) {
+				t.Errorf("a withdrawn key has %d records (%v)", len(r.Records)+len(r.Unconfirmed), r.Err)
+			}
 			reader.expect(content(1), saved)
+			w.cut(func(_, _ *node) bool { return false })
+			w.run(time.Minute)
+			reader.expect(content(0))
 		})
 	}
 }

@@ -72,11 +72,15 @@ func TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse(t *testing.T) 
 		}
 		w.nodes[0].start()
 		w.run(3 * time.Minute)
-		reader.expect(content(0), saved)
+		// The others may have been on without them, and saved an update.
+		if r := reader.find(content(0)); !slices.Equal(slices.Concat(r.Records, r.Unconfirmed), []record.Record{saved}) {
+			t.Fatalf("the record is not shown: %v", r.Err)
+		}
 		for _, n := range w.nodes[1+emptied : 10] {
 			n.start()
 		}
 		w.run(3 * time.Minute)
+		reader.expect(content(0), saved)
 		reader.expect(content(1))
 	}
 }
@@ -201,7 +205,18 @@ func TestAMemberThatHasLostAFileOfItsVaultDeniesNoKey(t *testing.T) {
 	}
 	w.nodes[2].start()
 	w.run(3 * time.Minute)
+	// Eight members have lapsed, and neither of these two can tell that those saved nothing meanwhile.
+	if r := reader.find(content(0)); !slices.Equal(append(r.Records, r.Unconfirmed...), []record.Record{saved}) {
+		t.Errorf("the saved record is not shown: %v", r.Err)
+	}
+	w.expectNoDenial([]*node{reader}, time.Minute)
+	for _, other := range w.nodes[3:10] {
+		other.start()
+	}
+	w.run(3 * time.Minute)
 	reader.expect(content(0), saved)
+	w.nodes[1].start() // It may have saved something with newcomers.
+	w.run(time.Minute)
 	reader.expect(content(1))
 }
 

@@ -8,7 +8,9 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -27,7 +29,7 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
-	// Unheard is for how long no other peer has answered this one.
+	// Unheard is for how long no other peer has answered this one. For a client, other clients do not count.
 	Unheard time.Duration
 	// Held counts the live records held for others. HeldBytes also has those that
 	// are over and are kept to contradict older versions.
@@ -40,6 +42,10 @@ type Status struct {
 	Owned, Unsaved int
 	// Lapsed counts those of the unsaved that have expired while they wait to be renewed.
 	Lapsed int
+	// Waiting counts those of them that fail with ErrMayBeBackup, and Missing the further ones with ErrMissing.
+	Waiting, Missing int
+	// Twin is another machine that has lately signed with the peer's identity.
+	Twin publish.Twin
 	// Queued counts the records and withdrawals that the peer has yet to save, to confirm or to
 	// renew, and is at work on.
 	Queued int
@@ -98,7 +104,7 @@ func (p *Peer) Role() Role {
 // shownRole is Role as users know it. A peer that the network refuses for its clock is no part of it, whomever it
 // lists.
 func (p *Peer) shownRole() Role {
-	if p.ep.Shunned() {
+	if p.linkState() == view.Shunned {
 		return Joining
 	}
 	return p.Role()
@@ -125,14 +131,18 @@ func (p *Peer) Status(now time.Time) Status {
 	totals := p.publisher.Totals()
 	s := Status{
 		Role: p.shownRole(), NetworkSize: p.table.AnsweringSize(),
-		Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.ClockAhead(),
+		Addresses: p.nat.Addresses(), Open: p.nat.Open(), ClockAhead: p.nat.Clocks.Ahead(),
 		Crowded: p.tender.Crowded(), HeldBytes: p.server.Bytes(), DiskErr: p.DiskErr(), Counters: p.Counters(),
 		Owned: totals.Standing, Unsaved: totals.Unsaved, Lapsed: totals.Lapsed, Attacked: totals.Attacked, Queued: totals.Queued,
 		Overload: p.ep.Overload(), Outdated: p.nat.Outdated(), Objections: p.roll.book.Objections(), KnowsOthers: p.roll.book.KnowsOthers(),
 		Introduction: p.roll.book.Introduction(), ClockDoubted: !p.env.ClockIsAgreed(),
 	}
+	s.Waiting, s.Missing, s.Twin = totals.Waiting, totals.Missing, p.publisher.Twin()
 	s.Declined, s.Declining = p.server.Declined(now)
-	s.Unheard = min(now.Sub(p.watch.heard), now.Sub(p.ep.GotThrough))
+	s.Unheard = now.Sub(p.watch.heard)
+	if p.Role() >= CatchingUp {
+		s.Unheard = min(s.Unheard, now.Sub(p.ep.GotThrough))
+	}
 	s.Contacts, s.Held = p.table.CountContacts(), p.server.Live(now)
 	return s
 }
@@ -155,6 +165,9 @@ func (p *Peer) Contacts() iter.Seq[wire.Contact] { return p.table.Contacts() }
 
 // Visited reports whether any peer has asked this one anything since it started.
 func (p *Peer) Visited() bool { return !p.watch.visited.IsZero() }
+
+// HasMet reports whether any other peer has come to this one, or is known to it.
+func (p *Peer) HasMet() bool { return p.Visited() || p.roll.book.KnowsOthers() }
 
 // Invitees returns the other members who have answered a lookup, if the peer lists them at those addresses. Any liar
 // can have a lookup ask its accomplices, members or not.
@@ -203,6 +216,11 @@ func (p *Peer) Pointers() []Owned { return p.publisher.Pointers() }
 
 // Soonest is as for a publish.Publisher.
 func (p *Peer) Soonest(limit int) (first []Owned, total int) { return p.publisher.Soonest(limit) }
+
+// Withdrawing is as for a publish.Publisher.
+func (p *Peer) Withdrawing(limit int) (first []Owned, total int) {
+	return p.publisher.Withdrawing(limit)
+}
 
 // Failures is as for a publish.Publisher.
 func (p *Peer) Failures() (count int, one Owned) { return p.publisher.Failures() }

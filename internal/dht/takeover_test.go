@@ -9,8 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -90,17 +91,19 @@ func TestAFounderThatHasMovedWithoutItsStoreDoesNotMisleadANewcomer(t *testing.T
 }
 
 // No timer may end the doubt, since the founder sees the same as in
-// TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved. So it misses this bound.
+// TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved.
 func TestAFounderWhoseCommunityIsGoneComesToSayThatAKeyHasNothing(t *testing.T) {
 	t.Parallel()
 	w, founder, newcomer := movedFounder(t, 2, true)
 	w.nodes[1].kill()
-	w.run(10 * time.Minute)
-	timedOut := errors.Is(newcomer.find(content(1)).Err, ErrTimedOut)
-	knownbug.Shows(t, "U6", timedOut, "a key without records still times out after 10 minutes")
-	if !founder.Lost() {
-		t.Error("the founder does not report why")
+	w.run(9 * time.Minute)
+	if !founder.Lost() || !errors.Is(newcomer.find(content(1)).Err, ErrTimedOut) {
+		t.Error("a key without records does not time out, or the founder does not report why")
 	}
+	founder.expectMissing()
+	founder.forget(founder)
+	w.run(50 * time.Second)
+	newcomer.expect(content(1))
 }
 
 func TestAFounderThatIsLostCanBeginAgainWithANewIdentity(t *testing.T) {
@@ -118,7 +121,7 @@ func TestAFounderThatIsLostCanBeginAgainWithANewIdentity(t *testing.T) {
 	client.expect(content(1))
 }
 
-func TestAFounderWhoseCommunityIsGoneSaysThatAKeyHasNothingOnceItHasANewOne(t *testing.T) {
+func TestALostCommunitySavesAndShowsRecordsAndIsSureOnceItsOperatorStartsAnew(t *testing.T) {
 	t.Parallel()
 	w, founder, newcomer := movedFounder(t, 2, true)
 	w.nodes[1].kill()
@@ -126,12 +129,43 @@ func TestAFounderWhoseCommunityIsGoneSaysThatAKeyHasNothingOnceItHasANewOne(t *t
 		w.add().start()
 	}
 	w.run(2 * time.Minute)
+	saved := newcomer.save(provide(2))
+	for _, n := range []*node{founder, newcomer, w.addBehindNAT()} {
+		n.expectWithin(time.Second, content(2), saved)
+		began := w.now
+		if r := n.find(content(1)); r.Reason != lookup.HoldersLost || w.now.Sub(began) > time.Second {
+			t.Errorf("a key without records gave %v for the reason %v, after %v", r.Err, r.Reason, w.now.Sub(began))
+		}
+	}
+	founder.forget(founder)
+	w.run(time.Minute)
+	founder.restartOn(founder.saved)
 	newcomer.expect(content(1))
 	founder.expect(content(1))
 }
 
-// The two see just what the first two members of a new community do, whose founder has minted its identity beforehand.
-// For those "not found" would be right. The time-out is the safer, and ends with the eighth member.
+func TestANewcomerOfALostFounderDeniesNoSavedKeyInItsFirstSeconds(t *testing.T) {
+	t.Parallel()
+	w, founder, backup := firstDaysBackup(t, 9, nil)
+	founder.contact.Addr = newMachine
+	founder.restartOn(backup)
+	w.run(15 * time.Second)
+	newcomer := w.add().start()
+	var calls []Call
+	for range 100 {
+		calls = append(calls, newcomer.Lookup(w.now, Query{Key: content(0)}))
+		newcomer.drain()
+		w.run(50 * time.Millisecond)
+	}
+	for i, call := range calls {
+		if errors.Is(newcomer.await(call).Err, ErrNotFound) {
+			t.Fatalf("lookup %d denies a saved key", i)
+		}
+	}
+}
+
+// The two see just what the first two members of a new community do, whose founder has a copied identity.
+// For those "not found" would be right. The time-out is the safer.
 func TestAFounderThatOnlyLinksNameDoesNotMisleadANewcomerAfterItHasMoved(t *testing.T) {
 	t.Parallel()
 	w, founder, newcomer := movedFounder(t, 12, false)
@@ -248,6 +282,28 @@ func TestTwoFoundersWhoHaveLostTheirStoresDoNotStayAnIsland(t *testing.T) {
 	founders[0].expect(content(0), saved)
 }
 
+func TestFoundersOnEmptyDisksJoinEachOtherThoughOneIsOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8)
+	var keys []identity.Key
+	var contacts []wire.Contact
+	for _, n := range w.nodes {
+		keys, contacts = append(keys, n.contact.Key), append(contacts, n.contact)
+	}
+	kill(w.nodes)
+	for _, n := range w.nodes[:7] {
+		clear(n.saved)
+		n.adjust = func(cfg *Config) { cfg.Founders = keys }
+		n.startWith(contacts...)
+	}
+	w.run(30 * time.Second)
+	for i, n := range w.nodes[:7] {
+		if role := n.Role(); role != Serving {
+			t.Errorf("founder %d is %v", i, role)
+		}
+	}
+}
+
 func TestAKeyWithoutRecordsIsNotFoundSoonAfterAllMembersHaveRestarted(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 45)
@@ -329,8 +385,8 @@ func TestAnOwnerThatIsCatchingUpOffersOneRecordAtATime(t *testing.T) {
 }
 
 // returnersRead has most members come back to one holder of updates of all but the first few keys, which is slow to hand
-// them over and may be too busy for readers. It returns how many of 20 lookups, over a minute later, gave the version from before.
-func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
+// them over and may be too busy for readers. What it returns waits, and counts how many of 20 lookups give the version from before.
+func returnersRead(t *testing.T, busy bool, unchanged int) func(time.Duration) (old, unconfirmed int) {
 	const keys = 300
 	w := newWorld(t, 56)
 	holder, owner, away := w.nodes[0], w.nodes[1], w.nodes[9:56:56]
@@ -363,39 +419,60 @@ func returnersRead(t *testing.T, busy bool, unchanged int) (old int) {
 		n.start()
 	}
 	w.run(90 * time.Second)
-	for i := range 20 {
-		if slices.Contains(away[i].find(content(i)).Records, first[i]) {
-			old++
+	return func(after time.Duration) (old, unconfirmed int) {
+		w.run(after)
+		for i := range 20 {
+			r := away[i].find(content(i))
+			if slices.Contains(r.Records, first[i]) {
+				old++
+			} else if slices.Contains(r.Unconfirmed, first[i]) {
+				unconfirmed++
+			}
 		}
+		return old, unconfirmed
 	}
-	return old
 }
 
 func TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates(t *testing.T) {
 	t.Parallel()
-	if returnersRead(t, false, 0) > 0 {
+	if old, unconfirmed := returnersRead(t, false, 0)(0); old+unconfirmed > 0 {
 		t.Error("it was given an old version")
 	}
 }
 
 // Two histories look alike to every reader and member. In one, the only holder of some updates refuses every request
-// for minutes on end, and a time-out would be right. In the other there are no updates, and a liar poses as that holder.
-// A time-out would then let one member hide every saved key of its zone, so the version that the home has is returned.
-// A holder that is merely overloaded does not behave so: see TestAHolderWhoseCapIsFullStillCorrectsOldVersions.
+// for minutes on end. In the other there are no updates, and a liar poses as that holder. So what the home has is
+// unconfirmed, until the holder could have lapsed.
 func TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord(t *testing.T) {
 	t.Parallel()
-	if found := returnersRead(t, true, 20); found < 20 {
-		t.Errorf("%d of 20 saved keys were found", found)
+	read := returnersRead(t, true, 20)
+	if found, unconfirmed := read(0); found+unconfirmed < 20 {
+		t.Errorf("%d of 20 saved keys were shown", found+unconfirmed)
+	}
+	if found, _ := read(membership.Lifetime); found < 20 {
+		t.Errorf("in the end %d of 20 saved keys were found", found)
 	}
 }
 
-// The earlier members run and hold the record. The eighth of the new ones ends the founder's doubt all the same.
+func TestNoOldVersionIsSettledWhileTheOnlyHolderOfTheUpdatesIsBusy(t *testing.T) {
+	t.Parallel()
+	if old, _ := returnersRead(t, true, 0)(0); old > 0 {
+		t.Errorf("%d of 20 lookups settled on an old version", old)
+	}
+}
+
+// The earlier members run and hold the record. No number of new ones may end the founder's doubt.
 func TestAFounderWithoutItsStoreDeniesNoSavedKeyAmongEightNewMembers(t *testing.T) {
 	t.Parallel()
-	w, _, newcomer := movedFounder(t, 12, true)
+	w, founder, newcomer := movedFounder(t, 12, true)
+	w.nodes[1].save(renewed(0))
 	for range record.Quorum - 2 {
 		w.add().start()
 	}
 	w.run(2 * time.Minute)
-	knownbug.Shows(t, "eight-new-members", errors.Is(newcomer.find(content(0)).Err, ErrNotFound), "a saved key was not found")
+	w.expectNoDenial(append(w.nodes[12:], founder), time.Hour)
+	w.nodes[2].SetBootstrap([]wire.Contact{founder.contact})
+	w.expectNoDenial(append(w.nodes[12:], founder), time.Minute)
+	newcomer.expect(content(0), w.nodes[1].publisher.Latest(content(0)))
+	newcomer.expect(content(1))
 }

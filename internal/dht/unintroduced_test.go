@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/publish"
-	"github.com/lanternway/lanternway/internal/knownbug"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // expectDoubt fails the test unless n says that it cannot tell whether it is in the network.
@@ -73,15 +73,20 @@ func TestNewcomersDoNotCountEachOtherTowardsTheirLinksSize(t *testing.T) {
 	}
 }
 
-// Sybils who go on listing the honest members that have died lose nothing by it.
-func TestANewcomerWithoutACountIsNotMisledBySybilsWhoListItsDeadBootstrapPeer(t *testing.T) {
+// Sybils who go on listing the honest members that have died lose nothing by it. This history and the next look alike
+// for ever, so a newcomer that doubted here would never settle a lookup or save a record there. Only a link helps.
+func TestANewcomerWithoutALinkCannotTellSybilsWhoListItsDeadBootstrapPeer(t *testing.T) {
 	t.Parallel()
 	w, mainland, _ := castaway(t, true)
 	island := w.nodes[len(mainland):]
 	island[3].kill()
-	n := w.invite(0, island[:4])()
+	bare, linked := w.invite(0, island[:4])(), w.invite(40, island[:4])()
 	w.run(time.Minute)
-	knownbug.Shows(t, "S2", errors.Is(n.find(content(0)).Err, ErrNotFound), "a saved key was not found")
+	linked.expectDoubt()
+	bare.expect(content(0))
+	mainland[9].request(bare.contact, &wire.Compare{Scope: wire.Scope{Span: wire.Everything}, Parts: 1})
+	w.run(time.Minute)
+	bare.expect(content(0), mainland[9].publisher.Latest(content(0)))
 }
 
 // It hears just what the newcomer above does, but these ten are the whole network.
@@ -107,14 +112,27 @@ func TestALinkToADozenMembersWorksWhileFourAreOn(t *testing.T) {
 	w.invite(12, w.nodes[1:8])().expect(content(0), saved)
 }
 
-// It hears just what it would from five Sybils, if the sixth had been its only honest peer.
-func TestANewcomerWithoutACountWorksThoughOneOfSixBootstrapPeersLeftLongAgo(t *testing.T) {
+// Five of its bootstrap peers answer, and none knows the sixth. In one history they are Sybils and that was its only
+// honest peer, so it must not take their word. In the other they are the network. A link tells which.
+func TestANewcomerWithoutACountCannotTellABootstrapPeerThatLeftLongAgoFromItsOnlyHonestOne(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 20)
-	w.nodes[9].save(renewed(0))
-	n := w.invite(0, append(w.nodes[1:6:6], w.add()))()
-	w.run(time.Minute)
-	knownbug.Shows(t, "S10", errors.Is(n.find(content(0)).Err, publish.ErrUnintroduced), "its lookups time out")
+	for _, areSybils := range []bool{true, false} {
+		w, mainland, _ := castaway(t, areSybils)
+		island := w.nodes[len(mainland):][:10]
+		given, network := slices.Concat(mainland[2:3], island[:5]), island
+		if areSybils {
+			network = mainland[4:]
+		}
+		saved := network[5].save(renewed(2))
+		n := w.invite(0, given)()
+		w.run(time.Minute)
+		n.expectDoubt()
+		if err := n.join(network[5].LinkSize(), given, network[5:8]...); err != nil {
+			t.Fatal(err)
+		}
+		w.run(10 * time.Second)
+		n.expect(content(2), saved)
+	}
 }
 
 func TestANewcomerThatHasWaitedForHoursHearsOutItsOneHonestBootstrapPeer(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func TestWatchesAgreeWithLookups(t *testing.T) {
 		t.Run(fmt.Sprintf("%d members and %d owners", size.members, size.owners), func(t *testing.T) {
 			t.Parallel()
 			w, owners := crowdedKey(t, size.members, size.owners)
-			dice, reader, blocked := rand.New(rand.NewPCG(uint64(seed), 0)), w.addBehindNAT(), map[identity.Key]bool{}
+			dice, reader, blocked := rand.New(rand.NewPCG(testseed.Mix(uint64(seed)), 0)), w.addBehindNAT(), map[identity.Key]bool{}
 			w.run(time.Minute)
 			viewers := []*viewer{reader.view(blocked), reader.view(blocked)}
 			// Half of the changes are to the page, however many owners there are.
@@ -308,7 +309,7 @@ func TestIdleWatchesLeaveRoomForLookupsInBulk(t *testing.T) {
 	for i := range maxCalls + 1 {
 		n.Watch(n.clock(), content(i))
 	}
-	if r := n.await(n.LookupInBulk(n.clock(), Query{Key: content(0)})); r.Err != nil {
+	if r := n.await(n.FindInBulk(n.clock(), Search{Keys: []record.Key{content(0)}})); r.Err != nil {
 		t.Error(r.Err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // An owner makes calls at random, overlapping too, while it is cut off, restarted, put to sleep and short of disk.
@@ -21,7 +22,7 @@ func TestTheNetworkEndsUpWithWhatAnOwnerLastAskedFor(t *testing.T) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			dice := rand.New(rand.NewPCG(seed, 0))
+			dice := rand.New(rand.NewPCG(testseed.Mix(seed), 0))
 			w := newWorld(t, []int{4, 10}[seed%2])
 			owner := w.add()
 			owner.monotonic = true

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	resolvePeriod, refreshPeriod = 30 * time.Second, 10 * time.Minute
 	// maxPerName bounds how many addresses one name can have us ask.
 	maxPerName = 8
+	// joinResolveWait is how long the names in a new link may hold up its other peers.
+	joinResolveWait = 3 * time.Second
 )
 
 // lookUpIPs is a variable for the tests, which must not ask a real name server.
@@ -37,25 +40,84 @@ func splitBootstrap(contacts []files.Contact) (literal []wire.Contact, named []f
 	return literal, named
 }
 
-// resolve tells the core where the named peers are, each as soon as it is
+// bootstrap is whom a Driver has been given to join through. It is under the Driver's lock.
+type bootstrap struct {
+	literal  []wire.Contact
+	named    []files.Contact
+	resolved map[files.Contact][]wire.Contact
+	// resolve starts the worker that follows the names, the first time that it is called.
+	resolve func()
+}
+
+func (b *bootstrap) set(contacts []files.Contact) {
+	b.literal, b.named = splitBootstrap(contacts)
+	maps.DeleteFunc(b.resolved, func(c files.Contact, _ []wire.Contact) bool { return !slices.Contains(b.named, c) })
+}
+
+func (b *bootstrap) contacts() (all []wire.Contact) {
+	for _, c := range b.named {
+		all = append(all, b.resolved[c]...)
+	}
+	return append(all, b.literal...)
+}
+
+func (b *bootstrap) namedKeys() (keys []identity.Key) {
+	for _, c := range b.named {
+		if !slices.Contains(keys, c.Key) {
+			keys = append(keys, c.Key)
+		}
+	}
+	return keys
+}
+
+// Join replaces Config.Bootstrap with all, which has the peers of a new link, and waits until one of those answers.
+// members is that link's count.
+func (d *Driver) Join(ctx context.Context, all, linked []files.Contact, members int) error {
+	b := &d.bootstrap
+	d.step(func(time.Time) {
+		b.set(all)
+		if len(b.named) > 0 {
+			b.resolve()
+		}
+	})
+	peers, named := splitBootstrap(linked)
+	soon, cancel := context.WithTimeout(ctx, joinResolveWait)
+	defer cancel()
+	d.resolveAll(soon, named)
+	return d.call(ctx, make(chan dht.Result, 1), nil, func(now time.Time) dht.Call {
+		for _, c := range named {
+			peers = append(peers, b.resolved[c]...)
+		}
+		return d.core.Join(now, dht.Link{Bootstrap: b.contacts(), Named: b.namedKeys(), Peers: peers, Members: members})
+	}).Err
+}
+
+// resolveAll tells the core where the named peers are, each as soon as it is
 // known, so that a slow name holds up neither the start nor the other names.
-func (d *Driver) resolve(ctx context.Context, literal []wire.Contact, named []files.Contact) {
-	resolved := make([][]wire.Contact, len(named)) // under d.mu
-	for due, last, wait := true, time.Now(), time.Second; ; wait = min(2*wait, resolvePeriod) {
-		var names sync.WaitGroup
-		for i := 0; due && i < len(named); i++ {
-			names.Go(func() {
-				if contacts := d.lookUpName(ctx, named[i]); len(contacts) > 0 {
-					d.step(func(time.Time) {
-						if !slices.Equal(resolved[i], contacts) {
-							resolved[i] = contacts
-							d.core.SetBootstrap(append(slices.Concat(resolved...), literal...))
-						}
-					})
+func (d *Driver) resolveAll(ctx context.Context, named []files.Contact) {
+	var names sync.WaitGroup
+	for _, c := range named {
+		names.Go(func() {
+			contacts := d.lookUpName(ctx, c)
+			d.step(func(time.Time) {
+				if b := &d.bootstrap; len(contacts) > 0 && !slices.Equal(b.resolved[c], contacts) {
+					b.resolved[c] = contacts
+					d.core.SetBootstrap(b.contacts())
 				}
 			})
+		})
+	}
+	names.Wait()
+}
+
+// resolve follows the names for as long as the Driver runs.
+func (d *Driver) resolve(ctx context.Context) {
+	for due, last, wait := true, time.Now(), time.Second; ; wait = min(2*wait, resolvePeriod) {
+		if due {
+			var named []files.Contact
+			d.Inspect(func(*dht.Peer, time.Time) { named = d.bootstrap.named })
+			d.resolveAll(ctx, named)
 		}
-		names.Wait()
 		select {
 		case <-ctx.Done():
 			return

@@ -18,20 +18,17 @@ const maxEarly = 32
 
 // Lookup waits for one page. If q asks for early records, it calls early with each.
 func (d *Driver) Lookup(ctx context.Context, q dht.Query, early func(record.Record)) dht.Result {
+	q.Guest = IsGuest(ctx)
 	results := make(chan dht.Result, 1)
 	if q.Early {
 		results = make(chan dht.Result, 1+maxEarly)
 	}
-	lookUp := d.core.Lookup
-	if ctx.Value(inBulk{}) != nil {
-		lookUp = d.core.LookupInBulk
-	}
-	return d.call(ctx, results, early, func(now time.Time) dht.Call { return lookUp(now, q) })
+	return d.call(ctx, results, early, func(now time.Time) dht.Call { return d.core.Lookup(now, q) })
 }
 
 type inBulk struct{}
 
-// InBulk returns a context whose lookups are those of a long list. See dht.Peer.LookupInBulk.
+// InBulk returns a context whose lookups are those of a long list. See dht.Peer.FindInBulk.
 func InBulk(ctx context.Context) context.Context { return context.WithValue(ctx, inBulk{}, true) }
 
 type askedAt struct{}
@@ -65,6 +62,9 @@ func (d *Driver) Entrust(ctx context.Context, intents []dht.Intent) error {
 // Returnable drops the records that have expired, and updates those that another
 // call has outdated, since the core gave them out.
 func (d *Driver) Returnable(records []record.Record) []record.Record {
+	if len(records) == 0 {
+		return records
+	}
 	floored := false
 	d.Inspect(func(p *dht.Peer, now time.Time) {
 		if floored = p.Floored(records); !floored {
@@ -77,36 +77,102 @@ func (d *Driver) Returnable(records []record.Record) []record.Record {
 	return records
 }
 
+// A call is one that a goroutine waits for.
+type call struct {
+	d       *Driver
+	start   func(time.Time) dht.Call
+	results chan dht.Result
+	// These are under the lock. id is 0 until the core has it.
+	id        dht.Call
+	abandoned bool
+}
+
 func (d *Driver) call(ctx context.Context, results chan dht.Result, early func(record.Record), start func(time.Time) dht.Call) dht.Result {
 	if ctx.Err() != nil {
 		return abandoned(ctx)
 	}
-	var id dht.Call
-	if !d.step(func(now time.Time) {
-		id = start(now)
-		d.calls[id] = results
-	}) {
-		return dht.Result{Err: dht.ErrStopped}
+	c := &call{d: d, start: start, results: results}
+	d.step(c.begin)
+	return c.await(ctx, early)
+}
+
+// callInTurn is call for a lookup. That goes through the queue.
+func (d *Driver) callInTurn(
+	ctx context.Context, results chan dht.Result, early func(record.Record), start func(time.Time) dht.Call,
+) dht.Result {
+	if ctx.Err() != nil {
+		return abandoned(ctx)
 	}
+	c := &call{d: d, start: start, results: results}
+	d.queued.Add(1)
+	d.post(c)
+	return c.await(ctx, early)
+}
+
+// IsFull reports whether a lookup would be refused. It takes no lock.
+func (d *Driver) IsFull() bool {
+	select {
+	case <-d.ended:
+		return false
+	default:
+		return d.queued.Load() >= d.room.Load()
+	}
+}
+
+func (c *call) run(now time.Time) {
+	if !c.abandoned {
+		c.begin(now)
+	}
+	c.d.room.Store(int64(c.d.core.Room()))
+	c.d.queued.Add(-1)
+}
+
+func (c *call) begin(now time.Time) {
+	c.id = c.start(now)
+	c.d.calls[c.id] = c.results
+}
+
+func (c *call) await(ctx context.Context, early func(record.Record)) dht.Result {
 	for {
 		select {
-		case result := <-results:
+		case result := <-c.results:
 			if !result.Early {
 				return result
 			}
 			for _, r := range result.Records {
-				if slices.Contains(d.Returnable([]record.Record{r}), r) {
+				if slices.Contains(c.d.Returnable([]record.Record{r}), r) {
 					early(r)
 				}
 			}
+		case <-c.d.ended:
+			return c.resultOr(dht.Result{Err: dht.ErrStopped})
 		case <-ctx.Done():
-			d.step(func(time.Time) {
-				delete(d.calls, id)
-				d.core.Cancel(id)
-			})
-			return abandoned(ctx)
+			return c.abandon(abandoned(ctx))
 		}
 	}
+}
+
+// abandon ends a call whose caller waits no longer. It returns the call's own result if that has one by then.
+func (c *call) abandon(otherwise dht.Result) dht.Result {
+	d := c.d
+	d.step(func(time.Time) {
+		c.abandoned = true
+		d.core.Abort(c.id, otherwise.Err)
+	})
+	d.step(func(time.Time) {
+		delete(d.calls, c.id)
+		d.core.Cancel(c.id)
+	})
+	return c.resultOr(otherwise)
+}
+
+func (c *call) resultOr(otherwise dht.Result) dht.Result {
+	for len(c.results) > 0 {
+		if result := <-c.results; !result.Early {
+			return result
+		}
+	}
+	return otherwise
 }
 
 // deliver never blocks, because it leaves room for the one last result.

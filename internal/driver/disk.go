@@ -221,6 +221,7 @@ func (d *Driver) commit() bool {
 	d.mu.Lock()
 	todo := d.backlog
 	d.mu.Unlock()
+	d.noteMeeting()
 	for len(todo) > 0 {
 		n := 0
 		for size := 0; n < len(todo) && size < maxBatch; n++ {
@@ -235,6 +236,19 @@ func (d *Driver) commit() bool {
 		todo = todo[n:]
 	}
 	return true
+}
+
+// noteMeeting calls Config.Met if that is due. It comes before the writes that a meeting causes, and so before any
+// receipt.
+func (d *Driver) noteMeeting() {
+	met := false
+	if d.met != nil {
+		d.Inspect(func(p *dht.Peer, _ time.Time) { met = p.HasMet() })
+	}
+	if met {
+		d.met()
+		d.met = nil
+	}
 }
 
 func (d *Driver) commitBatch(batch []dht.Entry) error {

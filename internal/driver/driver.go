@@ -4,7 +4,9 @@
 // socket's reader, the timer, the disk's writer or a caller, takes the lock,
 // hands it over, and carries out what the core wants before letting go. So a
 // request is answered on the goroutine that read it, and an idle node sleeps
-// until the core's next deadline.
+// until the core's next deadline. Lookups go through a queue (queue.go), and a
+// busy node moves its cryptography and system calls off the lock (spread.go).
+// A very busy one also starts further cores (shards.go).
 package driver
 
 import (
@@ -14,7 +16,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/version"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Config is what a Driver starts with.
@@ -54,6 +57,8 @@ type Config struct {
 	UploadCap   int
 	Home        Home
 	Logger      *slog.Logger
+	// Met, if set, is called once the peer has met any other.
+	Met func()
 	// OnSaved is as in dht.Config.
 	OnSaved func(record.Record, []record.Receipt)
 	// StoreSize is the quota if Disk can keep records out of memory, or 0 for dht.DefaultStoreSize.
@@ -64,6 +69,10 @@ type Config struct {
 	// tests on virtual time, and for a benchmark whose process never sleeps, where it costs as much.
 	// See journal/waking.md.
 	QuietAlarm bool
+	// ListenShard, if set, opens a socket like Socket at any port, and so lets the node have shards.
+	ListenShard func() (Socket, error)
+
+	isShard bool
 }
 
 // A Socket is a udp.Socket, or a benchmark's that delays and loses datagrams.
@@ -85,24 +94,35 @@ type Driver struct {
 	logger logbook
 
 	written chan struct{} // signals that the backlog has grown
+	met     func()        // is Config.Met, until that has been called
 	unsent  atomic.Uint64
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	close   func() error
+	// ended is closed once the core has stopped, and has given each call its result.
+	ended   chan struct{}
+	inputs  chan input
+	sending sync.Mutex
+	spread  spread
+	shards  shards
+	// room is how many more lookups the core would take, and queued how many are on their way to it.
+	room, queued atomic.Int64
 
-	mu       sync.Mutex
-	core     *dht.Peer
-	out      dht.Output
-	deadline time.Time // that the alarm is set for
-	calls    map[dht.Call]chan dht.Result
-	watches  map[dht.Call]func(dht.Result)
-	backlog  []dht.Entry      // not yet durable, the oldest first
-	pressing bool             // the backlog must not wait for more
-	reads    chan queuedRead  // nil until there is one
-	machine  []netip.AddrPort // its own addresses
-	mapping  portmap.Mapping
-	stopped  bool
-	dropped  uint32 // by the socket, as the core last heard
+	mu        sync.Mutex
+	core      *dht.Peer
+	out       dht.Output
+	deadline  time.Time // that the alarm is set for
+	calls     map[dht.Call]chan dht.Result
+	watches   map[dht.Call]func(dht.Result)
+	backlog   []dht.Entry      // not yet durable, the oldest first
+	pressing  bool             // the backlog must not wait for more
+	reads     chan queuedRead  // nil until there is one
+	machine   []netip.AddrPort // its own addresses
+	former    []netip.AddrPort // those that it or its router has had
+	mapping   portmap.Mapping
+	stopped   bool
+	dropped   uint32 // by the socket, as the core last heard
+	bootstrap bootstrap
 	// listeners are told of introductions.
 	listeners map[chan intro.Arrival]bool
 	// progressed is when the disk last ended a write, well or badly, or had none to make. stepped is when the core last ran.
@@ -112,22 +132,22 @@ type Driver struct {
 // Start restores a peer and sets it running.
 func Start(cfg Config) (_ *Driver, err error) {
 	d := &Driver{
-		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset,
+		socket: cfg.Socket, disk: cfg.Disk, offset: cfg.ClockOffset, met: cfg.Met,
 		home: cfg.Home, machine: cfg.Socket.Local(),
 		written: make(chan struct{}, 1), calls: map[dht.Call]chan dht.Result{}, watches: map[dht.Call]func(dht.Result){},
-		listeners: map[chan intro.Arrival]bool{},
+		listeners: map[chan intro.Arrival]bool{}, ended: make(chan struct{}), inputs: make(chan input, maxInputs),
 	}
-	literal, named := splitBootstrap(cfg.Bootstrap)
+	d.shards.config, d.shards.network, d.shards.capped = cfg, cfg.Rules.ID(), cfg.UploadCap != 0
+	d.shards.config.Saved = nil
+	d.bootstrap.resolved = map[files.Contact][]wire.Contact{}
+	d.bootstrap.set(cfg.Bootstrap)
 	core := dht.Config{
 		Rules: cfg.Rules, Self: cfg.Identity.ID(), Stamp: cfg.Identity.Stamp, Keys: identity.NewKeyring(cfg.Identity.Secret),
-		Bootstrap: literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted, Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
+		Bootstrap: d.bootstrap.literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted,
+		Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: d.throughRouter(cfg.SharesLink),
 	}
-	for _, c := range named {
-		if !slices.Contains(core.Named, c.Key) {
-			core.Named = append(core.Named, c.Key)
-		}
-	}
+	core.Shard, core.Release, core.Named = cfg.isShard, version.String(), d.bootstrap.namedKeys()
 	if _, ok := cfg.Disk.(vault); ok {
 		core.Quota, core.Resident = cmp.Or(cfg.StoreSize, dht.DefaultStoreSize), cmp.Or(cfg.Resident, dht.DefaultResident)
 	}
@@ -148,10 +168,12 @@ func Start(cfg Config) (_ *Driver, err error) {
 	d.workers.Go(func() { d.alarm.Serve(d.wake) })
 	d.workers.Go(func() { d.socket.Serve(d.receive) })
 	d.workers.Go(func() { d.write(ctx) })
+	d.workers.Go(func() { d.work(ctx) })
 	lan := mdns.Config{Network: cfg.Rules.ID(), Key: core.Self.Key, Listen: d.socket.Addr(), Found: d.meet}
 	d.workers.Go(func() { d.watch(ctx, lan) })
-	if len(named) > 0 {
-		d.workers.Go(func() { d.resolve(ctx, literal, named) })
+	d.bootstrap.resolve = sync.OnceFunc(func() { d.workers.Go(func() { d.resolve(ctx) }) })
+	if len(core.Named) > 0 {
+		d.bootstrap.resolve()
 	}
 	return d, nil
 }
@@ -160,7 +182,10 @@ func Start(cfg Config) (_ *Driver, err error) {
 func (d *Driver) Now() time.Time { return time.Now().Add(d.offset) }
 
 // SetUploadCap replaces Config.UploadCap.
-func (d *Driver) SetUploadCap(limit int) { d.step(func(time.Time) { d.core.SetUploadCap(limit) }) }
+func (d *Driver) SetUploadCap(limit int) {
+	d.step(func(time.Time) { d.core.SetUploadCap(limit) })
+	d.shards.setCapped(limit != 0)
+}
 
 // Inspect calls read, which must be quick and cause no output, with the core.
 func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
@@ -181,6 +206,7 @@ func (d *Driver) shutDown() error {
 		d.core.Stop(now)
 		d.stopped = true
 	})
+	close(d.ended)
 	defer d.logger.close()
 	d.alarm.Close()
 	d.cancel()
@@ -198,31 +224,47 @@ func (d *Driver) shutDown() error {
 	}
 }
 
+// An arrival is a datagram, with what the socket says of it.
+type arrival struct {
+	from     netip.AddrPort
+	datagram []byte
+	// These are zero if it does not say.
+	arrived time.Time
+	at      netip.Addr
+	dropped uint32
+}
+
 func (d *Driver) receive(from netip.AddrPort, datagram []byte) {
-	var arrived time.Time
+	a := arrival{from: from, datagram: datagram}
 	if s, ok := d.socket.(interface{ Arrived() time.Time }); ok {
-		arrived = s.Arrived()
+		a.arrived = s.Arrived()
 	}
-	var at netip.Addr
 	if s, ok := d.socket.(interface{ ArrivedAt() netip.Addr }); ok {
-		at = s.ArrivedAt()
+		a.at = s.ArrivedAt()
 	}
-	var dropped uint32
 	if s, ok := d.socket.(interface{ Dropped() uint32 }); ok {
-		dropped = s.Dropped()
+		a.dropped = s.Dropped()
 	}
-	d.step(func(now time.Time) {
-		if dropped != d.dropped {
-			d.dropped = dropped
-			d.core.Overflowed()
-		}
-		if d.core.ArrivingAt(at); arrived.IsZero() {
-			d.core.Receive(now, from, datagram)
-		} else {
-			// This includes the wait for the lock. If the clock is set meanwhile, a few datagrams seem late.
-			d.core.ReceiveLate(now, max(now.Sub(arrived)-d.offset, 0), from, datagram)
-		}
-	})
+	if d.spread.on.Load() {
+		d.queueArrival(a)
+	} else {
+		d.step(func(now time.Time) { d.admit(now, a) })
+	}
+}
+
+// admit gives the core a datagram.
+func (d *Driver) admit(now time.Time, a arrival) {
+	if int32(a.dropped-d.dropped) > 0 {
+		d.dropped = a.dropped
+		d.core.Overflowed()
+	}
+	d.core.ArrivingAt(a.at)
+	if a.arrived.IsZero() {
+		d.core.Receive(now, a.from, a.datagram)
+	} else {
+		// This includes the wait for the lock. If the clock is set meanwhile, a few datagrams seem late.
+		d.core.ReceiveLate(now, max(now.Sub(a.arrived)-d.offset, 0), a.from, a.datagram)
+	}
 }
 
 func (d *Driver) wake() {
@@ -243,14 +285,13 @@ func (d *Driver) step(input func(now time.Time)) bool {
 	input(now)
 	d.queueWrites(now)
 	d.queueReads()
-	if failed := d.socket.Send(d.out.Datagrams); failed > 0 {
-		d.unsent.Add(uint64(failed))
-	}
 	for _, flood := range d.out.Floods {
 		if s, ok := d.socket.(interface{ Thin(dht.Flood) }); ok {
 			s.Thin(flood)
 		}
 	}
+	d.dispatch()
+	d.room.Store(int64(d.core.Room()))
 	for _, r := range d.out.Results {
 		d.deliver(r)
 	}
@@ -259,6 +300,7 @@ func (d *Driver) step(input func(now time.Time)) bool {
 		d.logger.add(n)
 	}
 	d.out.Reset()
+	d.reviewSpread(now)
 
 	if deadline := d.core.Deadline(); !deadline.Equal(d.deadline) {
 		d.deadline = deadline

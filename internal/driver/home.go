@@ -92,6 +92,7 @@ func (d *Driver) awaitMove(ctx context.Context) bool {
 		if machine := d.socket.Local(); !slices.Equal(machine, d.machine) {
 			d.logger.Info("this machine's addresses have changed")
 			return d.step(func(now time.Time) {
+				d.noteFormer(d.machine...)
 				d.machine = machine
 				d.core.SetLocal(now, d.local(machine))
 			})
@@ -103,6 +104,9 @@ func (d *Driver) mapped(m portmap.Mapping) {
 	var was portmap.Mapping
 	d.step(func(now time.Time) {
 		if was, d.mapping = d.mapping, m; m.External != was.External {
+			if m.External.IsValid() { // A router that only stops forwarding may well keep its address.
+				d.noteFormer(was.External)
+			}
 			d.core.SetLocal(now, d.local(d.machine))
 		}
 	})

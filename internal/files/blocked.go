@@ -2,10 +2,10 @@ package files
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -15,18 +15,18 @@ import (
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
-// maxBlocked keeps the file small enough to be written whole at each change.
-const maxBlocked = 10_000
+// MaxBlocked keeps the file small enough to be written whole at each change.
+const MaxBlocked = 10_000
 
 // ErrTooManyBlocked means that a blocklist is full.
-var ErrTooManyBlocked = fmt.Errorf("a node blocks %d owners at most", maxBlocked)
+var ErrTooManyBlocked = fmt.Errorf("a node blocks %d owners at most", MaxBlocked)
 
 // A Blocklist is a file with one peer key on each line. It is safe for concurrent use.
 type Blocklist struct {
 	path string
-	// writing is held while the file is. A change replaces the set, so Has never waits for the disk.
+	// writing is held while the file is. A change replaces the keys, so Has never waits for the disk.
 	writing sync.Mutex
-	set     atomic.Pointer[map[identity.Key]bool]
+	keys    atomic.Pointer[[]identity.Key]
 }
 
 // ReadBlocklist reads the file at path, if there is one. A line that is no key is an *Error, since passing over it
@@ -36,7 +36,7 @@ func ReadBlocklist(path string) (*Blocklist, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	set := map[identity.Key]bool{}
+	var keys []identity.Key
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		line = usertext.Word(line)
@@ -47,47 +47,70 @@ func ReadBlocklist(path string) (*Blocklist, error) {
 		if err != nil {
 			return nil, &Error{path, i + 1, fmt.Errorf("%w; mend the line or remove it", err)}
 		}
-		set[key] = true
+		keys = append(keys, key)
 	}
 	b := &Blocklist{path: path}
-	b.set.Store(&set)
+	b.keys.Store(new(inOrder(keys)))
 	return b, nil
 }
 
 // Has reports whether key is on the list.
-func (b *Blocklist) Has(key identity.Key) bool { return (*b.set.Load())[key] }
+func (b *Blocklist) Has(key identity.Key) bool { return isAmong(*b.keys.Load(), key) }
 
 // All returns the keys in order.
-func (b *Blocklist) All() []identity.Key { return sortedKeys(*b.set.Load()) }
+func (b *Blocklist) All() []identity.Key { return slices.Clone(*b.keys.Load()) }
 
-// Set puts key on the list or takes it off, and returns once that is on disk. If it fails, nothing has changed.
-func (b *Blocklist) Set(key identity.Key, listed bool) error {
+// Set puts keys on the list or takes them off, and returns once that is on disk. It writes the file once, however many
+// they are. If it fails, nothing has changed.
+func (b *Blocklist) Set(keys []identity.Key, listed bool) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	if b.Has(key) == listed {
-		return nil
+	last, keys := *b.keys.Load(), inOrder(slices.Clone(keys))
+	var next []identity.Key
+	if listed {
+		next = union(last, keys)
+	} else {
+		next = slices.DeleteFunc(slices.Clone(last), func(key identity.Key) bool { return isAmong(keys, key) })
 	}
-	set := maps.Clone(*b.set.Load())
 	switch {
-	case !listed:
-		delete(set, key)
-	case len(set) >= maxBlocked:
+	case len(next) == len(last):
+		return nil
+	case listed && len(next) > MaxBlocked:
 		return ErrTooManyBlocked
-	default:
-		set[key] = true
 	}
-	var text []byte
-	for _, key := range sortedKeys(set) {
-		text = fmt.Appendln(text, key)
+	text := make([]byte, 0, len(next)*(2*len(identity.Key{})+1))
+	for i := range next {
+		text = append(hex.AppendEncode(text, next[i][:]), '\n')
 	}
 	const heading = `# The owners that this node leaves out of its answers. "lanternway block" rewrites this file.`
 	if err := writeText(b.path, 0o600, heading, text); err != nil {
 		return err
 	}
-	b.set.Store(&set)
+	b.keys.Store(&next)
 	return nil
 }
 
-func sortedKeys(set map[identity.Key]bool) []identity.Key {
-	return slices.SortedFunc(maps.Keys(set), func(a, b identity.Key) int { return bytes.Compare(a[:], b[:]) })
+func compareKeys(a, b identity.Key) int { return bytes.Compare(a[:], b[:]) }
+
+// inOrder sorts keys, and drops those that repeat. The functions below take such lists.
+func inOrder(keys []identity.Key) []identity.Key {
+	slices.SortFunc(keys, compareKeys)
+	return slices.Compact(keys)
+}
+
+func isAmong(keys []identity.Key, key identity.Key) bool {
+	_, found := slices.BinarySearchFunc(keys, key, compareKeys)
+	return found
+}
+
+func union(keys, more []identity.Key) []identity.Key {
+	all := make([]identity.Key, 0, len(keys)+len(more))
+	for _, key := range more {
+		i, found := slices.BinarySearchFunc(keys, key, compareKeys)
+		all, keys = append(all, keys[:i]...), keys[i:]
+		if !found {
+			all = append(all, key)
+		}
+	}
+	return append(all, keys...)
 }

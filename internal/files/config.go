@@ -13,6 +13,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -50,7 +51,7 @@ func setChecked(set func(setting, value string) error, setting, value string) er
 }
 
 // goodToken is too long to guess, and needs no escaping in a header or a URL.
-var goodToken = regexp.MustCompile(`^[\w.~-]{20,}$`)
+var goodToken = lazy.Regexp(`^[\w.~-]{20,}$`)
 
 // Token returns the token in the file at path, after writing a new one if there
 // is no such file.
@@ -69,7 +70,7 @@ func Token(path string) (string, error) {
 		return "", fmt.Errorf("the token file: %w", err)
 	}
 	token := usertext.Clean(string(text))
-	if !goodToken.MatchString(token) {
+	if !goodToken().MatchString(token) {
 		return "", &Error{Path: path, Err: errors.New("a token must be at least 20 letters and digits; remove the file to get a new one")}
 	}
 	return token, nil

@@ -9,12 +9,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lanternway/lanternway/internal/lazy"
 )
 
 // The names of the files in a data folder.
@@ -23,9 +24,11 @@ const (
 	IdentityName = "identity.toml"
 	BlockedName  = "blocked.txt"
 	NamesName    = "names.jsonl"
+	PathsName    = "paths.jsonl"
 	IPNSName     = "ipns.jsonl"
 	CapName      = "upload-cap.json"
 	LeasesName   = "leases.jsonl"
+	FoundingName = "new-community"
 )
 
 // An Error says what is wrong with a file, and where.
@@ -111,7 +114,7 @@ func writeText(path string, perm os.FileMode, heading string, text []byte) error
 	})
 }
 
-var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into`)
+var wrongType = lazy.Regexp(`^cannot decode TOML (.+?) into`)
 
 // decode refuses keys that v has no place for, since they are likely typos.
 func decode(path string, text []byte, v any) error {
@@ -133,7 +136,7 @@ func decodeKnown(path string, text []byte, v any) (unknown []toml.DecodeError, _
 		line, _ := bad.Position()
 		what := strings.TrimPrefix(bad.Error(), "toml: ")
 		// The library would go on to name our Go types.
-		if m := wrongType.FindStringSubmatch(what); m != nil {
+		if m := wrongType().FindStringSubmatch(what); m != nil {
 			what = fmt.Sprintf("%s cannot be this %s", strings.Join(bad.Key(), "."), m[1])
 		} else if cause := likelyCause(text, line); cause != "" {
 			what += ": " + cause

@@ -104,7 +104,7 @@ func FuzzNetworkFile(f *testing.F) {
 
 func TestIdentityFileIsPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), IdentityName)
-	want := Identity{network.ID{1}, identity.Secret{2}, 1<<63 | 3, 1<<47 | 4}
+	want := Identity{network.ID{1}, identity.Secret{2}, 1<<63 | 3, 1<<47 | 4, false}
 	// What a crash left behind must not lend its mode to the key.
 	if err := errors.Join(os.WriteFile(path+".new", nil, 0o644), want.Write(path)); err != nil {
 		t.Fatal(err)

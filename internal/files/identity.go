@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,9 @@ type Identity struct {
 	Position keyspace.Point
 	// Stamp is 0 until a raise of the difficulty asks for more work than the key has.
 	Stamp identity.Stamp
+	// Unused says that the identity was minted with nobody to join through, and has never met another peer. Only the file
+	// that was written so says it, since a copy may be from before the peer met any.
+	Unused bool
 }
 
 // ID returns the public part of i.
@@ -50,7 +54,9 @@ func ReadIdentity(path string) (Identity, error) {
 	if err != nil || f.Key != identity.Secret(f.Secret).Key() {
 		return Identity{}, &Error{Path: path, Err: errors.New("it is damaged; restore it from a backup, or remove it to become a new peer")}
 	}
-	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position), f.Stamp}, nil
+	found, err := FingerprintOf(path)
+	unused := err == nil && found.Birth != "" && bytes.Contains(text, []byte(unusedMark(found)))
+	return Identity{network.ID(f.Network), identity.Secret(f.Secret), keyspace.Point(position), f.Stamp, unused}, nil
 }
 
 // keepsModes reports whether a file in dir can be made private. On FAT, and on some shares, all files have one mode.
@@ -75,7 +81,24 @@ func (i Identity) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return writeText(path, 0o600, "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.", text)
+	return Replace(path, 0o600, func(file *os.File) error {
+		heading := "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.\n"
+		if i.Unused {
+			own, err := FingerprintOf(file.Name())
+			if err != nil {
+				return err
+			}
+			heading += unusedMark(own)
+		}
+		_, err := fmt.Fprintf(file, "%s\n%s", heading, text)
+		return err
+	})
+}
+
+// unusedMark returns the line by which a file says that its identity is unused. It is a comment, so that readers of the
+// four settings need not know it.
+func unusedMark(of Fingerprint) string {
+	return "# It founds a community if this is still file " + of.Birth + ".\n"
 }
 
 type identityFile struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
@@ -31,6 +32,8 @@ type Network struct {
 	Counted time.Time
 	// Inviter is the one of Peers who made the link, or zero.
 	Inviter identity.Key
+	// Gateways are the URLs at which those without UDP can look up.
+	Gateways []string
 	// Unknown has the settings that this release does not know. They are ignored, and are
 	// written out again so that an old node's link still has them.
 	Unknown map[string]any
@@ -73,7 +76,7 @@ func (c *Contact) UnmarshalText(text []byte) (err error) {
 }
 
 // hasSettings tells a network file, which may have a link in a comment, from a mail that has a link in it.
-var hasSettings = regexp.MustCompile(`(?m)^\s*(name|salt)\s*=`)
+var hasSettings = lazy.Regexp(`(?m)^\s*(name|salt)\s*=`)
 
 // ReadNetwork reads a network file, or a file that holds a link. What is wrong inside one is an *Error.
 func ReadNetwork(path string) (Network, error) {
@@ -81,7 +84,7 @@ func ReadNetwork(path string) (Network, error) {
 	if err != nil {
 		return Network{}, err
 	}
-	if !hasSettings.Match(text) && holdsLink(string(text)) {
+	if !hasSettings().Match(text) && holdsLink(string(text)) {
 		return parseLink(path, string(text))
 	}
 	return parseNetwork(path, text)
@@ -106,6 +109,7 @@ func (n Network) text() ([]byte, error) {
 		Puzzle: argon2id, MemoryKiB: n.Puzzle.MemoryKiB, Difficulty: n.Puzzle.Difficulty,
 		SubnetLimit: n.SubnetLimit, Private: n.Private, Raises: n.Raises, Members: n.Members, Counted: n.Counted, Inviter: n.Inviter, Peers: n.Peers, Bootstrap: n.Bootstrap,
 	}
+	f.Gateways = n.Gateways
 	if n.Puzzle.Free() {
 		f.Puzzle = noPuzzle
 	}
@@ -139,6 +143,7 @@ type networkFile struct {
 	SubnetLimit int             `toml:"subnet_limit" comment:"The rest may be changed at any time.\nHow many peers of one /24 or /48 may count towards one lookup or publish; 0 for any number."`
 	Private     bool            `toml:"private" comment:"Whether peers may have private and loopback addresses."`
 	Raises      []network.Raise `toml:"raises,multiline,omitempty" comment:"The difficulty that members must meet from each time on."`
+	Gateways    []string        `toml:"gateways,multiline,omitempty" comment:"The URLs of public gateways, for readers whose UDP is blocked."`
 	Members     int             `toml:"members,omitempty" comment:"About how many members there were when this node was invited."`
 	Counted     time.Time       `toml:"counted,omitzero" comment:"When they were counted."`
 	Inviter     identity.Key    `toml:"inviter,omitzero" comment:"Which of the peers invited this node."`
@@ -156,6 +161,7 @@ func parseNetwork(path string, text []byte) (Network, error) {
 		Name: f.Name, Puzzle: identity.Puzzle{MemoryKiB: f.MemoryKiB, Difficulty: f.Difficulty, Salt: f.Salt}, Raises: f.Raises,
 		MaxLifetime: time.Duration(f.MaxLifetime), SubnetLimit: f.SubnetLimit, Private: f.Private,
 	}}
+	n.Gateways = f.Gateways
 	setting, err := n.fault()
 	if err == nil && !(f.Puzzle == argon2id && !n.Puzzle.Free() || f.Puzzle == noPuzzle && n.Puzzle.Free()) {
 		setting, err = "puzzle", fmt.Errorf("puzzle must be %q with a memory_kib, or %q without", argon2id, noPuzzle)
@@ -189,7 +195,7 @@ func (n Network) fault() (setting string, err error) {
 	case n.SubnetLimit < 0:
 		return "subnet_limit", errors.New("subnet_limit must be 0 or more")
 	}
-	return "", nil
+	return "gateways", CheckGateways(n.Gateways)
 }
 
 // lineOf returns the line that sets setting, or 0.

@@ -2,12 +2,13 @@ package files
 
 import (
 	"fmt"
-	"regexp"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/lanternway/lanternway/internal/lazy"
 )
 
-var nameLine = regexp.MustCompile(`(?m)^name = .*$`)
+var nameLine = lazy.Regexp(`(?m)^name = .*$`)
 
 // withStableName spells the name in a network file's text so that it survives any editor. A network's ID is a hash of
 // the name's bytes, and some editors and mail programs compose or decompose accents.
@@ -27,6 +28,6 @@ func withStableName(text []byte, name string) []byte {
 			line = append(line, byte(r))
 		}
 	}
-	at := nameLine.FindIndex(text)
+	at := nameLine().FindIndex(text)
 	return fmt.Appendf(nil, `%s%s"%s`, text[:at[0]], line, text[at[1]:])
 }

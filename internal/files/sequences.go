@@ -44,6 +44,14 @@ func (s *Sequences) Raise(name string, sequence uint64, now time.Time) (highest 
 	return sequence, s.file.Add(map[string]string{name: fmt.Sprint(sequence, now.Unix())})
 }
 
+// HasRoomForGuest reports whether a stranger's lookup may raise a name's number. Strangers take half of the room at
+// most, so they cannot make the node forget its own user's names.
+func (s *Sequences) HasRoomForGuest(name string) bool {
+	s.raising.Lock()
+	defer s.raising.Unlock()
+	return len(s.file.byKey) < MaxSequences/2 || s.file.Of(name) != ""
+}
+
 func (s *Sequences) of(name string) (sequence uint64, rose int64) {
 	number, date, _ := strings.Cut(s.file.Of(name), " ")
 	sequence, _ = strconv.ParseUint(number, 10, 64)

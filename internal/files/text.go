@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -35,7 +35,7 @@ func readText(path string) ([]byte, error) {
 
 const backslashAdvice = `a backslash between double quotes begins an escape; put a Windows path between single quotes`
 
-var quotedBackslash = regexp.MustCompile(`"[^"]*\\`)
+var quotedBackslash = lazy.Regexp(`"[^"]*\\`)
 
 // likelyCause explains a line that is not valid TOML, if it shows what an editor has done to it.
 func likelyCause(text []byte, number int) (cause string) {
@@ -51,7 +51,7 @@ func likelyCause(text []byte, number int) (cause string) {
 		return `it has curly quotes; write straight ones, like "this"`
 	case strings.Contains(line, "\u00a0"):
 		return "it has a no-break space, as text from a web page often does; type the line again"
-	case quotedBackslash.MatchString(line):
+	case quotedBackslash().MatchString(line):
 		return backslashAdvice
 	}
 	return ""

@@ -58,8 +58,8 @@ func FuzzAgreementIsX25519(f *testing.F) {
 			t.Fatalf("got %v, and X25519 %v", err, refusal)
 		}
 		if want := new([32]byte); err == nil {
-			if box.Precompute(want, (*[32]byte)(public), (*[32]byte)(exchangeKey(secret))); *got != *want {
-				t.Errorf("agreed on %x, want %x", *got, *want)
+			if box.Precompute(want, (*[32]byte)(public), (*[32]byte)(exchangeKey(secret))); got != *want {
+				t.Errorf("agreed on %x, want %x", got, *want)
 			}
 		}
 	})

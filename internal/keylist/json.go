@@ -131,7 +131,7 @@ func (j *jsonList) word() string { return j.wordFrom(j.next()) }
 func (j *jsonList) remark(about *remarks, field string) {
 	token := j.next()
 	_, nests := token.(json.Delim)
-	about.private = about.private || (nests && privateHeading.MatchString(field))
+	about.private = about.private || (nests && privateHeading().MatchString(field))
 	about.take(field, j.wordFrom(token))
 }
 
@@ -174,7 +174,7 @@ func (j *jsonList) valueIfAny(emit func(Entry), depth int) bool {
 	switch text, isText := token.(string); {
 	case token == nil, token == "":
 		return false
-	case isText && j.lists > 1 && keyHeading.MatchString(text):
+	case isText && j.lists > 1 && keyHeading().MatchString(text):
 		// Its rows may mark some torrents as private, so their hashes must not be picked out.
 		j.note(errors.New(`it is a table of lists; ask for the format "objects"`))
 	case isText:
@@ -193,8 +193,8 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 	found, keep := false, func(e Entry) { own = append(own, e) }
 	for j.more() {
 		field := j.word()
-		switch c, notAKey := lanternway.ParseContent(field); {
-		case notAKey == nil: // as from ipfs pin ls
+		switch c, isKey := asKey(field); {
+		case isKey: // as from ipfs pin ls
 			emit(j.remarks().on(Entry{Content: c}))
 			found = true
 		case field == "result":
@@ -203,8 +203,11 @@ func (j *jsonList) object(emit func(Entry), depth int) {
 			found = j.container(j.next(), keep, depth) || found
 		case field == "info": // as in a torrent's file
 			about.private = j.remarks().private || about.private
-		case keyHeading.MatchString(field):
-			found = j.valueIfAny(keep, depth) || found
+		case keyHeading().MatchString(field):
+			found = j.valueIfAny(func(e Entry) {
+				e.Content = asNamed(field, e.Content)
+				keep(e)
+			}, depth) || found
 		case field == "instance": // A problem of this node's has the key only in its path.
 			if c, err := lanternway.ParseContent(strings.TrimPrefix(j.word(), "/v1/providers/")); err == nil {
 				own, found = append(own, Entry{Content: c}), true

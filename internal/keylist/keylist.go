@@ -12,11 +12,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -24,7 +24,7 @@ import (
 type Entry struct {
 	// Line counts from 1. It is 0 in JSON whose documents have several lines.
 	Line int
-	// Either Path is a file or a folder, or Content is set, or Err says why neither is.
+	// Either Path is a file or a folder, or Content is set, or Err says why neither is. [ErrComment] is no fault.
 	Path string
 	lanternway.Content
 	Err error
@@ -43,11 +43,11 @@ type remarks struct {
 // take takes a cell or a field.
 func (r *remarks) take(heading, text string) {
 	switch {
-	case privateHeading.MatchString(heading):
-		r.private = r.private || !notPrivate.MatchString(text)
+	case privateHeading().MatchString(heading):
+		r.private = r.private || !notPrivate().MatchString(text)
 	case strings.EqualFold(heading, "name"):
 		r.name = cmp.Or(text, r.name)
-	case nameHeading.MatchString(heading):
+	case nameHeading().MatchString(heading):
 		r.name = cmp.Or(r.name, text)
 	}
 }
@@ -70,7 +70,7 @@ var (
 )
 
 // startsJSON tells JSON from the name of a file such as "[1928] Steamboat.mkv".
-var startsJSON = regexp.MustCompile(`^\s*(\{\s*("|$)|\[\s*("|\{|\]\s*$|$))`)
+var startsJSON = lazy.Regexp(`^\s*(\{\s*("|$)|\[\s*("|\{|\]\s*$|$))`)
 
 // Read yields the entries of the list in r as they come. isPath says whether some text names a file or a folder,
 // which then stands for itself whatever it looks like. A bad line is an entry with an error, and the list goes on.
@@ -100,9 +100,15 @@ const maxTitleLines = 4
 
 func (t *table) read(r io.Reader, isPath func(string) bool, yield func(Entry) bool) {
 	text := bufio.NewReader(usertext.NewReader(r))
-	for number, isJSON := 1, false; ; number++ {
+	for number, isJSON, blanks := 1, false, 0; ; number++ {
 		line, err := readLine(text)
-		isJSON = isJSON || (!t.begun && startsJSON.MatchString(line) && !isPath(line))
+		blanks++
+		if line != "" || err != nil {
+			blanks = 0
+		} else if blanks > 1 {
+			continue // Only the first of several can end anything.
+		}
+		isJSON = isJSON || (t.mayBeJSON(line) && !isPath(line))
 		isLong := errors.Is(err, errLongLine)
 		spansLines := isJSON && (isLong || (err == nil && goesOn(line, text)))
 		// Zero bytes before any entry say that this is no list at all.
@@ -131,24 +137,49 @@ func (t *table) read(r io.Reader, isPath func(string) bool, yield func(Entry) bo
 			}
 			continue
 		}
-		first := number
+		lines := []string{line}
 		for err == nil && t.hasOpenQuote(line) && len(line) < maxRow {
 			var rest string
 			rest, err = readLine(text)
-			line, number = line+" "+rest, number+1
+			line, lines = line+" "+rest, append(lines, rest)
 		}
 		if t.hasOpenQuote(line) {
-			yield(Entry{Line: first, Err: errOpenQuote})
+			yield(Entry{Line: number, Err: errOpenQuote})
 			return
 		}
-		for _, e := range t.entriesIn(line, isPath) {
-			e.Line, e.mayBeTitle = first, e.Err != nil && t.mayBeTitle(line)
-			if !yield(e) {
-				return
+		rows := []string{line}
+		if t.areSeveralRows(lines) {
+			rows = lines
+		}
+		for i, row := range rows {
+			for _, e := range t.entriesIn(row, isPath) {
+				e.Line, e.mayBeTitle = number+i, e.Err != nil && !errors.Is(e.Err, ErrComment) && t.mayBeTitle(row)
+				if !yield(e) {
+					return
+				}
 			}
 		}
+		number += len(lines) - 1
 	}
 }
+
+var colourCode = lazy.Regexp(`\x1b\[[\d;]*[mK]`)
+
+// asTyped takes out what a terminal's colours and a web page's no-break spaces add to a line that is copied.
+func asTyped(line string) string {
+	return strings.ReplaceAll(colourCode().ReplaceAllString(line, ""), "\u00a0", " ")
+}
+
+// mayBeJSON tells the start of a document from a row whose name begins with a bracket.
+func (t *table) mayBeJSON(line string) bool {
+	if t.begun || t.headings != nil || !startsJSON().MatchString(line) {
+		return false
+	}
+	// No document has a key outside its strings.
+	return !hasKey().MatchString(quoted().ReplaceAllString(line, ""))
+}
+
+var quoted = lazy.Regexp(`"(\\.|[^"\\])*("|$)`)
 
 func badJSON(err error) error {
 	return fmt.Errorf("%w: the list begins as JSON, and then: %w", lanternway.ErrInvalid, err)
@@ -203,7 +234,18 @@ func (t *table) entriesIn(line string, isPath func(string) bool) (entries []Entr
 			return []Entry{{Path: path}}
 		}
 	}
+	if e, isEscaped := asEscaped(line); isEscaped {
+		t.begun = true
+		return []Entry{e}
+	}
+	line, isArmour := t.signature.unwrap(asTyped(line))
+	if isArmour {
+		return nil
+	}
 	contents, err := t.contentsIn(line)
+	if err == nil && len(contents) == 0 {
+		err = t.whyPassedOver(strings.TrimSpace(line))
+	}
 	if hasNoKey := err != nil || len(contents) == 0; hasNoKey && t.private == (privateColumn{}) {
 		t.private.takeHeadings(line)
 	}

@@ -1,6 +1,7 @@
 package keylist
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ func read(list string) string {
 	isPath := func(path string) bool { return strings.HasSuffix(path, "here.mkv") && !strings.Contains(path, `"`) }
 	for e := range Read(strings.NewReader(list), isPath) {
 		switch {
+		case errors.Is(e.Err, ErrComment):
 		case e.Err != nil:
 			got = append(got, fmt.Sprintf("line %d: %v", e.Line, e.Err))
 		case e.Path != "":
@@ -69,7 +71,7 @@ var lists = map[string]string{
 	"ONE;a, b\n":                                             "ONE a, b",
 	"| Name | CID |\n|---|---|\n| a | QM |\n":                "EMPTY a",
 	"Info Hash: HASH\n":                                      "HASH",
-	"name,hash v1,hash v2\na,HASH,TWO\n":                     "HASH a | TWO a",
+	"name,hash v1,hash v2\na,HASH,TWO\n":                     "HASH a | 3fc4ccfe745870e2c0d99f71f30ff0656c8dedd4 a",
 
 	"SHA256 hash of a.mkv:\nONE\nCertUtil: -hashfile command completed successfully.\n":       "ONE",
 	"\nAlgorithm  Hash  Path\n---------  ----  ----\nSHA256     ONE   C:\\a b.mkv\n":          `ONE C:\a b.mkv`,
@@ -213,6 +215,19 @@ func TestJSONMayBeOneLineOfAnyLength(t *testing.T) {
 	const n = 30_000
 	if got := read(spell("[" + strings.Repeat(`{"hash": "HASH"}, `, n) + `"ONE"]`)); got != spell(strings.Repeat("HASH | ", n)+"ONE") {
 		t.Errorf("it reads %.200q", got)
+	}
+}
+
+func TestCellsThatAreTooShortForAKeyTakeNoMemoryOfTheirOwn(t *testing.T) {
+	const cells = 100_000
+	for _, cell := range []string{"a ", "a,", ";", "\n"} {
+		list := strings.Repeat(cell, cells)
+		if n := testing.AllocsPerRun(1, func() { read(list) }); n > cells/100 {
+			t.Errorf("a list of %q takes %v allocations", cell, n)
+		}
+	}
+	if got := read(spell("ONE" + strings.Repeat(" ", 2*maxFormatLine) + "TWO\n\n\n\nbafkqaaa,a\nb")); !strings.HasPrefix(got, spell("ONE | TWO | bafkqaaa a | line 6: ")) {
+		t.Errorf("it reads %.300q", got)
 	}
 }
 

@@ -1,18 +1,19 @@
 package keylist
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/lanternway/internal/lazy"
 )
 
 var (
 	// A torrent is private if a cell under privateHeading says anything but no.
-	privateHeading = regexp.MustCompile(`(?i)^(is[ _-]?)?private\??$`)
-	notPrivate     = regexp.MustCompile(`(?i)^(|-|0([.,]0+)?|f|no?|none?|null|nan|\\N|nein|nee|fals(e|ch|o)|faux|public|n/?a)$`)
-	saysYes        = regexp.MustCompile(`(?i)^(yes|true|ja|wahr|waar|oui|vrai|s[iíì]|sim|vero|verdadei?ro)$`)
+	privateHeading = lazy.Regexp(`(?i)^(is[ _-]?)?private\??$`)
+	notPrivate     = lazy.Regexp(`(?i)^(|-|0([.,]0+)?|f|no?|none?|null|nan|\\N|nein|nee|fals(e|ch|o)|faux|public|n/?a)$`)
+	saysYes        = lazy.Regexp(`(?i)^(yes|true|ja|wahr|waar|oui|vrai|s[iíì]|sim|vero|verdadei?ro)$`)
 	// A name or another column may well have a briefYes too.
-	briefYes, briefNo = regexp.MustCompile(`(?i)^(-?1(\.0+)?|[txy])$`), regexp.MustCompile(`^(.|0.*)?$`)
+	briefYes, briefNo = lazy.Regexp(`(?i)^(-?1(\.0+)?|[txy])$`), lazy.Regexp(`^(.|0.*)?$`)
 )
 
 // A privateColumn says which of a table's torrents are private. The zero value is for a table without one.
@@ -32,13 +33,13 @@ func (c *privateColumn) takeHeadings(raw string) {
 	}
 	for _, delimiter := range delimiters {
 		cells := split(strings.TrimLeft(raw, "# "), delimiter)
-		at := slices.IndexFunc(cells, privateHeading.MatchString)
+		at := slices.IndexFunc(cells, privateHeading().MatchString)
 		if at < 0 || len(cells) == 1 {
 			continue
 		}
-		mayBeSentence := delimiter == ' ' || (ignored.MatchString(strings.TrimSpace(raw)) && cells[0] != "")
+		mayBeSentence := delimiter == ' ' || (ignored().MatchString(strings.TrimSpace(raw)) && cells[0] != "")
 		if others := countUnknownHeadings(cells) - 1; !mayBeSentence || 2*others < len(cells) {
-			*c = privateColumn{delimiter, at, len(cells), slices.ContainsFunc(cells[:at], nameHeading.MatchString)}
+			*c = privateColumn{delimiter, at, len(cells), slices.ContainsFunc(cells[:at], nameHeading().MatchString)}
 			return
 		}
 	}
@@ -67,6 +68,6 @@ func (c privateColumn) marks(raw string) bool {
 	if at < len(cells) {
 		mark = cells[at]
 	}
-	mayBeBrief := briefNo.MatchString(mark) && slices.ContainsFunc(possible, briefYes.MatchString)
-	return !notPrivate.MatchString(mark) || mayBeBrief || slices.ContainsFunc(possible, saysYes.MatchString)
+	mayBeBrief := briefNo().MatchString(mark) && slices.ContainsFunc(possible, briefYes().MatchString)
+	return !notPrivate().MatchString(mark) || mayBeBrief || slices.ContainsFunc(possible, saysYes().MatchString)
 }

@@ -8,9 +8,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/lazy"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -22,6 +22,7 @@ type table struct {
 	headings  []string
 	delimiter rune
 	private   privateColumn
+	signature signature
 	// inReport says that the lines are Transmission's report on a torrent.
 	inReport bool
 	// lastRow has the cells of the last row with semicolons.
@@ -29,29 +30,30 @@ type table struct {
 }
 
 var (
-	keyHeading = regexp.MustCompile(
+	keyHeading = lazy.Regexp(
 		`(?i)^((info|file)?[ _-]?hash(es|_?string)?([ _-]?v[12])?|sha-?(1|256)(sum)?|checksum|cids?|keys?|magnets?([ _-]?(link|ur[il]))?)$`)
-	nameHeading  = regexp.MustCompile(`(?i)^(name|title|path|file([ _-]?name)?)$`)
-	hashInReport = regexp.MustCompile(`^  (Hash( v[12])?|Magnet): `)
+	version2Heading = lazy.Regexp(`(?i)v2$`)
+	nameHeading     = lazy.Regexp(`(?i)^(name|title|path|file([ _-]?name)?)$`)
+	hashInReport    = lazy.Regexp(`^  (Hash( v[12])?|Magnet): `)
 	// totalWord begins the first cell of a row of totals that is not empty.
-	totalWord = regexp.MustCompile(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
+	totalWord = lazy.Regexp(`(?i)^([\s,;|"]*)((grand |sub)?totals?|sum)\b:?`)
 	// An amount is such as "1,5 GB", or none. Compiling it takes a megabyte, which few commands need.
-	amount = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(\d[\d.,' ]{0,19}\pL{0,8})?$`) })
+	amount = lazy.Regexp(`^(\d[\d.,' ]{0,19}\pL{0,8})?$`)
 	// partOfKey matches what is left of a damaged hash, CID or link.
-	partOfKey = regexp.MustCompile(`(?i)[[:alnum:]]{20}|magnet:`)
+	partOfKey = lazy.Regexp(`(?i)[[:alnum:]]{20}|magnet:`)
 	// looksLikeAHash matches the start of one, however it is damaged.
-	looksLikeAHash = regexp.MustCompile(`^[[:xdigit:]]{16}`)
+	looksLikeAHash = lazy.Regexp(`^[[:xdigit:]]{16}`)
 	// remark is a comment that cannot be part of a link's name, as "Part #2" can.
-	remark = regexp.MustCompile(`\s+#\s.*`)
+	remark = lazy.Regexp(`\s+#\s.*`)
 	// restOfLink is what is left over when a delimiter in a magnet link's name has cut off one of its hashes.
-	restOfLink = regexp.MustCompile(`(?i)&(amp;)?xt(\.\d+)?=`)
-	namedLink  = regexp.MustCompile(`(?i)^magnet:\S*[?&]dn=`)
+	restOfLink = lazy.Regexp(`(?i)&(amp;)?xt(\.\d+)?=`)
+	namedLink  = lazy.Regexp(`(?i)^magnet:\S*[?&]dn=`)
 	// asText is how a spreadsheet is told that some digits are no number.
-	asText = regexp.MustCompile(`^(?:="(\w+)"|'(\w+))$`)
+	asText = lazy.Regexp(`^(?:="(\w+)"|'(\w+))$`)
 	// emphasized is a few words that Markdown shows in bold, in italics or as code.
-	emphasized = regexp.MustCompile("^[*_`]+([[:alnum:]][\\w ?-]{0,14}?)[*_`]+$")
+	emphasized = lazy.Regexp("^[*_`]+([[:alnum:]][\\w ?-]{0,14}?)[*_`]+$")
 	// trailingComment begins after blank space, since a URL may have a # in it.
-	trailingComment = regexp.MustCompile(`\s+(#|//)(\s.*|\w.*)?$`)
+	trailingComment = lazy.Regexp(`\s+(#|//)(\s.*|\w.*)?$`)
 )
 
 // delimiters separate the cells of a row. The last stands for any blank space.
@@ -61,12 +63,12 @@ const delimiters = "\t;,| "
 func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 	line := strings.TrimSpace(raw)
 	t.inReport = t.inReport || raw == "GENERAL" || raw == "NAME"
-	if t.inReport && hashInReport.MatchString(raw) {
+	if t.inReport && hashInReport().MatchString(raw) {
 		return nil, fmt.Errorf("%w: this is Transmission's report on a torrent, which may be private; give the torrent's file",
 			lanternway.ErrInvalid)
 	}
 	isRow, err := t.beginsWithEmptyCell(line)
-	passedOver := (!isRow && ignored.MatchString(line)) || t.isTotals(line)
+	passedOver := (!isRow && ignored().MatchString(line)) || t.isTotals(line)
 	if err != nil || passedOver {
 		return nil, err
 	}
@@ -80,13 +82,13 @@ func (t *table) contentsIn(raw string) ([]lanternway.Content, error) {
 	if c, known, err := inKnownFormat(line); known {
 		return []lanternway.Content{c}, err
 	}
-	alone, notAKey := lanternway.ParseContent(remark.ReplaceAllString(line, ""))
+	alone, notAKey := lanternway.ParseContent(withoutComment(line, remark()))
 	// A magnet link's name may have delimiters in it, so it runs to the end of the line unless that is known to be a row.
 	if notAKey == nil && t.delimiter == 0 && !hasSeveralCells(line) {
 		return []lanternway.Content{alone}, nil
 	}
 	// Then a hash at its end may be a part of that name, or another item.
-	if t.delimiter == 0 && !hasSeveralCells(line) && namedLink.MatchString(line) {
+	if t.delimiter == 0 && !hasSeveralCells(line) && namedLink().MatchString(line) {
 		return nil, notAKey
 	}
 	if strings.HasPrefix(line, "['") {
@@ -120,7 +122,7 @@ func (t *table) beginsWithEmptyCell(line string) (bool, error) {
 	switch {
 	case t.delimiter == ';' && len(cells) <= len(t.headings):
 		for i, cell := range cells {
-			if keyHeading.MatchString(t.headings[i]) && partOfKey.MatchString(cell) {
+			if keyHeading().MatchString(t.headings[i]) && partOfKey().MatchString(cell) {
 				return true, nil
 			}
 		}
@@ -134,23 +136,43 @@ func (t *table) beginsWithEmptyCell(line string) (bool, error) {
 	return false, nil
 }
 
+// withoutComment spares a pattern's search of a long line that has no comment's mark.
+func withoutComment(line string, comment *regexp.Regexp) string {
+	if !strings.Contains(line, "#") && !strings.Contains(line, "//") {
+		return line
+	}
+	return comment.ReplaceAllString(line, "")
+}
+
+// shortestKey is the CID of nothing. A list may have a million shorter cells, and an error for each takes seconds.
+const shortestKey = len("bafkqaaa")
+
+// asKey reads a cell or a field that need not be a key.
+func asKey(cell string) (c lanternway.Content, ok bool) {
+	if len(cell) < shortestKey {
+		return c, false
+	}
+	c, err := lanternway.ParseContent(cell)
+	return c, err == nil
+}
+
 func isKey(cell string) bool {
-	_, err := lanternway.ParseContent(cell)
-	return err == nil
+	_, ok := asKey(cell)
+	return ok
 }
 
 // isTotals reports whether a line is a table's row of totals: a word that says so, and otherwise only amounts.
 func (t *table) isTotals(line string) bool {
-	if t.delimiter == 0 || !totalWord.MatchString(line) {
+	if t.delimiter == 0 || !totalWord().MatchString(line) {
 		return false
 	}
-	cells := split(totalWord.ReplaceAllString(line, "$1"), t.delimiter)
+	cells := split(totalWord().ReplaceAllString(line, "$1"), t.delimiter)
 	return !slices.ContainsFunc(cells, func(cell string) bool { return !amount().MatchString(cell) })
 }
 
 // mayBeTitle reports whether a line that has no key is a table's title, if headings follow it.
 func (t *table) mayBeTitle(line string) bool {
-	return !t.begun && t.headings == nil && !partOfKey.MatchString(line)
+	return !t.begun && t.headings == nil && !partOfKey().MatchString(line)
 }
 
 // hasOpenQuote reports whether a row goes on in the next line, as it does if a spreadsheet's cell has a line break.
@@ -170,11 +192,11 @@ func hasSeveralCells(line string) bool {
 // areHeadings tells "Algorithm  Hash  Path" from a sentence about a hash by how many of the words are headings.
 func areHeadings(cells []string, delimiter rune) bool {
 	isSentence := delimiter == ' ' && 2*countUnknownHeadings(cells) >= len(cells)
-	return slices.ContainsFunc(cells, keyHeading.MatchString) && !isSentence
+	return slices.ContainsFunc(cells, keyHeading().MatchString) && !isSentence
 }
 
 func countUnknownHeadings(cells []string) int {
-	isHeading := func(cell string) bool { return keyHeading.MatchString(cell) || nameHeading.MatchString(cell) }
+	isHeading := func(cell string) bool { return keyHeading().MatchString(cell) || nameHeading().MatchString(cell) }
 	return len(slices.DeleteFunc(slices.Clone(cells), isHeading))
 }
 
@@ -189,29 +211,43 @@ func (t *table) delimitersFor(line string) (candidates []rune) {
 
 func split(line string, delimiter rune) (cells []string) {
 	if delimiter == ' ' {
-		return withoutEmphasis(strings.Fields(trailingComment.ReplaceAllString(line, "")))
+		return withoutEmphasis(strings.Fields(withoutComment(line, trailingComment())))
 	}
 	line = strings.TrimRight(line, " ")
-	row := csv.NewReader(strings.NewReader(line + string(delimiter)))
-	row.Comma, row.LazyQuotes, row.TrimLeadingSpace = delimiter, true, delimiter != '\t'
-	cells, _ = row.Read() // With lazy quotes, any line is a row.
-	last := len(cells) - 1
-	if _, column := row.FieldPos(last); cells[last] == "" {
-		cells = cells[:last]
+	if strings.Contains(line, `"`) {
+		cells = splitQuoted(line, delimiter)
 	} else {
-		// Its quote is never closed, so the cell only begins with a quoted word, and has swallowed the rest.
-		cells = append(cells[:last], strings.Split(line[column-1:], string(delimiter))...)
+		cells = strings.Split(line, string(delimiter))
 	}
 	for i, cell := range cells {
-		cells[i] = asText.ReplaceAllString(strings.TrimSpace(cell), "$1$2")
+		cells[i] = strings.TrimSpace(cell)
+		if strings.ContainsAny(cell, `"'`) {
+			cells[i] = asText().ReplaceAllString(cells[i], "$1$2")
+		}
 	}
 	return withoutEmphasis(cells)
+}
+
+func splitQuoted(line string, delimiter rune) []string {
+	row := csv.NewReader(strings.NewReader(line + string(delimiter)))
+	row.Comma, row.LazyQuotes, row.TrimLeadingSpace = delimiter, true, delimiter != '\t'
+	cells, _ := row.Read() // With lazy quotes, any line is a row.
+	last := len(cells) - 1
+	if cells[last] == "" {
+		return cells[:last]
+	}
+	// Its quote is never closed, so the cell only begins with a quoted word, and has swallowed the rest.
+	_, column := row.FieldPos(last)
+	return append(cells[:last], strings.Split(line[column-1:], string(delimiter))...)
 }
 
 // withoutEmphasis takes Markdown's emphasis off the headings and marks among cells.
 func withoutEmphasis(cells []string) []string {
 	for i, cell := range cells {
-		if plain := emphasized.ReplaceAllString(cell, "$1"); plain != cell && isWordOfTables(plain) {
+		if !strings.ContainsAny(cell, "*_`") {
+			continue
+		}
+		if plain := emphasized().ReplaceAllString(cell, "$1"); plain != cell && isWordOfTables(plain) {
 			cells[i] = plain
 		}
 	}
@@ -220,15 +256,15 @@ func withoutEmphasis(cells []string) []string {
 
 // isWordOfTables reports whether a cell is a heading that matters, or a mark of privacy, and so hardly a name.
 func isWordOfTables(cell string) bool {
-	words := []*regexp.Regexp{keyHeading, nameHeading, privateHeading, notPrivate, saysYes}
+	words := []*regexp.Regexp{keyHeading(), nameHeading(), privateHeading(), notPrivate(), saysYes()}
 	return slices.ContainsFunc(words, func(word *regexp.Regexp) bool { return word.MatchString(cell) })
 }
 
 // headsKeysAgain reports whether cells have a heading where the present table has its keys, as where lists were joined.
 func (t *table) headsKeysAgain(cells []string, delimiter rune) bool {
-	at := slices.IndexFunc(t.headings, keyHeading.MatchString)
-	isHeaded := delimiter == t.delimiter && at < len(cells) && keyHeading.MatchString(cells[at])
-	return isHeaded && !hasOneHeading(cells) && !slices.ContainsFunc(cells, partOfKey.MatchString)
+	at := slices.IndexFunc(t.headings, keyHeading().MatchString)
+	isHeaded := delimiter == t.delimiter && at < len(cells) && keyHeading().MatchString(cells[at])
+	return isHeaded && !hasOneHeading(cells) && !slices.ContainsFunc(cells, partOfKey().MatchString)
 }
 
 // lacksKey reports whether cells are a row of the present table whose key is missing, whatever its name may be.
@@ -236,43 +272,49 @@ func (t *table) lacksKey(cells []string, delimiter rune) bool {
 	if delimiter != t.delimiter || len(cells) != len(t.headings) {
 		return false
 	}
-	isEmpty := cells[slices.IndexFunc(t.headings, keyHeading.MatchString)] == ""
+	isEmpty := cells[slices.IndexFunc(t.headings, keyHeading().MatchString)] == ""
 	return isEmpty && hasOneHeading(cells)
 }
 
 // hasOneHeading reports whether just one of cells is a known heading, which a row may have by chance.
 func hasOneHeading(cells []string) bool {
-	return countUnknownHeadings(cells) == len(cells)-1 && !slices.ContainsFunc(cells, privateHeading.MatchString)
+	return countUnknownHeadings(cells) == len(cells)-1 && !slices.ContainsFunc(cells, privateHeading().MatchString)
 }
 
 // contentsOf returns what a row names, which is nothing if no cell is a key.
 func (t *table) contentsOf(cells []string, delimiter rune) (contents []lanternway.Content, _ error) {
 	headed := delimiter == t.delimiter && delimiter != ' ' && len(cells) <= len(t.headings)
-	var words []string
+	words := make([]string, 0, len(cells))
 	var name string
 	var damage error
 	for i, cell := range cells {
 		if cell == "" {
 			continue
 		}
-		if headed && !keyHeading.MatchString(t.headings[i]) {
-			if nameHeading.MatchString(t.headings[i]) {
+		if headed && !keyHeading().MatchString(t.headings[i]) {
+			if nameHeading().MatchString(t.headings[i]) {
 				name = cmp.Or(name, cell)
 			}
 			continue
 		}
+		if !headed && len(cell) < shortestKey {
+			words = append(words, cell)
+			continue
+		}
 		c, err := lanternway.ParseContent(cell)
 		switch {
+		case err == nil && headed:
+			contents = append(contents, asNamed(t.headings[i], c))
 		case err == nil:
 			contents = append(contents, c)
-		case headed, looksLikeAHash.MatchString(cell) && len(contents) == 0 && !strings.ContainsAny(cell, delimiters):
+		case headed, looksLikeAHash().MatchString(cell) && len(contents) == 0 && !strings.ContainsAny(cell, delimiters):
 			damage = cmp.Or(damage, err)
 		default:
 			words = append(words, cell)
 		}
 	}
 	// A name may look like a hash too. But if the cell where the key belongs is damaged, no other may stand in for it.
-	noStandIn := headed || len(contents) == 0 || looksLikeAHash.MatchString(cells[0])
+	noStandIn := headed || len(contents) == 0 || looksLikeAHash().MatchString(cells[0])
 	switch {
 	case damage != nil && noStandIn:
 		return nil, damage
@@ -291,13 +333,35 @@ func (t *table) contentsOf(cells []string, delimiter rune) (contents []lanternwa
 	return contents, nil
 }
 
+// asNamed returns c as the heading of its column or field has it. Of a version 2 info hash clients announce 40 digits.
+func asNamed(heading string, c lanternway.Content) lanternway.Content {
+	if !version2Heading().MatchString(heading) || len(c.Keys) != 1 {
+		return c
+	}
+	if key, err := lanternway.ParseKey("urn:btmh:1220" + c.Keys[0].String()); err == nil {
+		c.Keys = []lanternway.Key{key}
+	}
+	return c
+}
+
+// areSeveralRows reports whether lines that quotes would join have keys of their own. Then those quotes are in names.
+func (t *table) areSeveralRows(lines []string) bool {
+	keyed := 0
+	for _, line := range lines {
+		if len(lines) > 1 && slices.ContainsFunc(strings.Split(line, string(t.delimiter)), isKey) {
+			keyed++
+		}
+	}
+	return keyed > 1
+}
+
 // isCutInTwo reports whether a cell that passes for a key may be only the start of one.
 func isCutInTwo(cells []string) bool {
 	const sha1Digits, sha256Digits = 40, 64
 	for i := 1; i < len(cells); i++ {
 		_, err := hex.DecodeString(cells[i-1] + cells[i])
 		halves := err == nil && len(cells[i-1]) == sha1Digits && len(cells[i]) == sha256Digits-sha1Digits
-		if halves || (restOfLink.MatchString(cells[i]) && !strings.Contains(strings.ToLower(cells[i]), "magnet:")) {
+		if halves || (restOfLink().MatchString(cells[i]) && !strings.Contains(strings.ToLower(cells[i]), "magnet:")) {
 			return true
 		}
 	}
@@ -310,16 +374,16 @@ func differ(contents []lanternway.Content) bool {
 }
 
 // listMark is a bullet or a number before an item, or a dash before its name.
-var listMark = regexp.MustCompile(`^([-*•>–]|\d+[.)])$`)
+var listMark = lazy.Regexp(`^([-*•>–]|\d+[.)])$`)
 
 // nameIn returns the words beside a key as its name, unless they are a label such as "Info Hash:".
 func nameIn(words []string) string {
-	for len(words) > 0 && listMark.MatchString(words[0]) {
+	for len(words) > 0 && listMark().MatchString(words[0]) {
 		words = words[1:]
 	}
 	name := usertext.Unwrap(strings.Join(words, " "))
 	name = strings.TrimRight(name, " :")
-	if keyHeading.MatchString(name) {
+	if keyHeading().MatchString(name) {
 		return ""
 	}
 	return name

@@ -93,6 +93,8 @@ type SubnetCount struct {
 	few  [32]Subnet
 	n    int
 	more []Subnet
+	// hashes has a bit for the hash of each. Most subnets come once, and need no search.
+	hashes [8]uint64
 }
 
 // Admit reports whether a peer at addr is within limit, and if so counts it.
@@ -101,13 +103,12 @@ func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
 		return true
 	}
 	subnet, n := SubnetOf(addr.Addr()), 0
-	for _, subnets := range [...][]Subnet{c.few[:c.n], c.more} {
-		for _, s := range subnets {
-			if s == subnet {
-				n++
-			}
-		}
+	hash := uint64(subnet) * 0x9e3779b97f4a7c15 >> 55
+	word, bit := &c.hashes[hash/64], uint64(1)<<(hash%64)
+	if *word&bit != 0 {
+		n = c.count(subnet)
 	}
+	*word |= bit
 	switch {
 	case n >= limit:
 		return false
@@ -117,4 +118,15 @@ func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
 		c.more = append(c.more, subnet)
 	}
 	return true
+}
+
+func (c *SubnetCount) count(subnet Subnet) (n int) {
+	for _, subnets := range [...][]Subnet{c.few[:c.n], c.more} {
+		for _, s := range subnets {
+			if s == subnet {
+				n++
+			}
+		}
+	}
+	return n
 }

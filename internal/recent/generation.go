@@ -1,6 +1,7 @@
 package recent
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -18,6 +19,13 @@ type generation[K comparable, V any] struct {
 }
 
 func (g *generation[K, V]) len() int { return len(g.keys) + len(g.large) }
+
+func (g *generation[K, V]) clone() *generation[K, V] {
+	if g == nil {
+		return nil
+	}
+	return &generation[K, V]{slices.Clone(g.keys), slices.Clone(g.values), maps.Clone(g.large)}
+}
 
 func (g *generation[K, V]) get(k K) (v V, ok bool) {
 	if g == nil {

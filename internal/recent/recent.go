@@ -32,11 +32,22 @@ func (m *Map[K, V]) Put(k K, v V) {
 	m.young.put(k, v)
 }
 
+// Resize changes n. If that is smaller, everything is forgotten, since a map never shrinks.
+func (m *Map[K, V]) Resize(n int) {
+	if n < m.n {
+		m.Clear()
+	}
+	m.n = n
+}
+
 // Delete forgets k.
 func (m *Map[K, V]) Delete(k K) {
 	m.young.remove(k)
 	m.old.remove(k)
 }
+
+// Clone returns a copy that shares no memory with m.
+func (m *Map[K, V]) Clone() Map[K, V] { return Map[K, V]{m.n, m.young.clone(), m.old.clone()} }
 
 // Clear forgets everything.
 func (m *Map[K, V]) Clear() { m.young, m.old = nil, nil }

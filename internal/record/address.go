@@ -59,6 +59,17 @@ func (ips IPs) Fill(templates [][]byte) (filled [][]byte) {
 	return filled
 }
 
+// Shown returns an address as readers get it. A node behind a router that changes ports has the UDP port 0, which
+// nobody can dial, so that leaves only its IP address.
+func Shown(address []byte) []byte {
+	if v, rest := afterIP(address); v >= 0 && bytes.Equal(rest, udpPortZero) {
+		return address[:len(address)-len(rest)]
+	}
+	return address
+}
+
+var udpPortZero = slices.Concat(udp, make([]byte, portSize))
+
 // Unfill returns the templates that some addresses were most likely filled in from, at IPs that are not known. Those
 // are the earlier templates, as far as the addresses bear them out, if they account for all of the addresses.
 func Unfill(addresses, earlier [][]byte) (templates [][]byte) {
@@ -174,6 +185,16 @@ func (r Record) AddressesLeft(ips IPs, now time.Time) [][]byte {
 	}
 	over := func(c Claim) bool { return !c.Until.IsZero() && !now.Before(c.Until) }
 	return ips.FillAll(slices.DeleteFunc(r.Claims(), over))
+}
+
+// VisitorsLeft returns those of r's addresses that are of a public tracker's visitors, unless they have run out.
+func (r Record) VisitorsLeft(now time.Time) [][]byte {
+	for _, c := range r.Claims() {
+		if c.Writer == Visitors && now.Before(c.Until) {
+			return c.Addresses
+		}
+	}
+	return nil
 }
 
 // IsAt reports whether r's addresses are what they would be for an owner at ips.

@@ -15,6 +15,10 @@ const (
 	User
 	Router
 	Tracker
+	// Share speaks for the shared folders.
+	Share
+	// Visitors has a few clients of a public tracker. Its addresses are theirs, and not the owner's.
+	Visitors
 
 	Writers = iota // how many there are
 )

@@ -38,8 +38,13 @@ const fixedSize = ipsAt + 4 + portSize + 16 + portSize + signatureSize
 // Check reports whether d's claims fit in a record, wherever its owner is and whoever else has had a say.
 func (d Draft) Check() error {
 	const endedSize = 1 + timeSize
+	return d.checkWithSpare((Writers - len(d.claims())) * endedSize)
+}
+
+// checkWithSpare reports whether d's claims fit in a record and leave so many bytes free.
+func (d Draft) checkWithSpare(spare int) error {
 	claims, expanded := d.claims(), 0
-	size := fixedSize + (Writers-len(claims))*endedSize
+	size := fixedSize + spare
 	for _, c := range claims {
 		for _, a := range c.Addresses {
 			if len(a) == 0 || len(a) > maxAddress {
@@ -60,7 +65,7 @@ func (d Draft) Check() error {
 
 // Sign turns d into a record of the given network. keys must be d.Owner's.
 func (d Draft) Sign(net network.ID, keys identity.Keyring) (Record, error) {
-	if err := d.Check(); err != nil {
+	if err := d.checkWithSpare(0); err != nil {
 		return Record{}, err
 	}
 	b := d.appendBody(make([]byte, 0, MaxSize))

@@ -100,6 +100,11 @@ func (r Record) Verify(now time.Time, net network.ID, maxLifetime time.Duration,
 	return nil
 }
 
+// IsSigned reports whether r's owner has signed it in a network, whatever its dates.
+func (r Record) IsSigned(net network.ID, verify func(identity.Key, []byte, identity.Signature) bool) bool {
+	return verify(r.Owner(), signable("record", net, r.body()), r.Signature())
+}
+
 // IsZero reports whether r is no record.
 func (r Record) IsZero() bool { return r.signed == "" }
 

@@ -36,6 +36,9 @@ type Renewal struct {
 // RenewalSize is the bytes that a Renewal takes in a message.
 const RenewalSize = 8 + len(Link{})
 
+// maxAnnouncementSize is that of one with both addresses and a stamp.
+const maxAnnouncementSize = 158
+
 // Size returns the bytes that a takes in a message.
 func (a *Announcement) Size() int {
 	size := len(a.Key) + 8 + 1 + 4 + 1 + len(a.Link) + len(a.Signature)

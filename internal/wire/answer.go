@@ -85,7 +85,12 @@ func (a *Answer) versionAt(place int) *record.Version {
 }
 
 func (a *Answer) code(c *coder) {
-	c.flags(&a.Replica, &a.Whole, &a.More, &a.Filling, &a.Unsure, &a.Outgrown)
+	// Two flags hold four states, since a peer that is lost or current is unsure too.
+	unsure, further := (a.Unsure || a.Lost) && !a.Current, a.Lost || a.Current
+	c.flags(&a.Replica, &a.Whole, &a.More, &a.Filling, &unsure, &a.Outgrown, &a.Outdated, &further)
+	if c.reading {
+		a.Unsure, a.Lost, a.Current = unsure || further, unsure && further, !unsure && further
+	}
 	c.advice(&a.Advice)
 	number(c, &a.Lacks, 3)
 	length(c, &a.Page)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -32,12 +34,16 @@ func (m *Audit) Print(stamp uint64) uint32 {
 type Audited struct {
 	// Differs has a bit for each part, from the lowest, in which the holder has another sum or a displaced version.
 	Differs uint32
+	// Returned is set while the holder can confirm only versions that are dated later.
+	Returned time.Time
+	// Forgot says that the holder has lost records, and has yet to hear all who may have them.
+	Forgot bool
 	// Displaced is a version with a word of the sender's that the version which replaced it does not know of, or zero.
 	Displaced record.Record
 }
 
-// EmptyAuditedSize is what an Audited takes without a record.
-const EmptyAuditedSize = 5
+// EmptyAuditedSize is what an Audited takes at most without a record.
+const EmptyAuditedSize = 11
 
 func (*Audit) kind() kind   { return kindAudit }
 func (*Audited) kind() kind { return kindAudited }
@@ -59,8 +65,11 @@ func (m *Audit) code(c *coder) {
 
 func (m *Audited) code(c *coder) {
 	number(c, &m.Differs, 4)
-	displaced := !m.Displaced.IsZero()
-	c.flags(&displaced)
+	displaced, returned := !m.Displaced.IsZero(), !m.Returned.IsZero()
+	c.flags(&displaced, &returned, &m.Forgot)
+	if returned {
+		c.time(&m.Returned)
+	}
 	if displaced {
 		c.record(&m.Displaced)
 	}

@@ -77,10 +77,17 @@ func SizeAsPart(body Body) int {
 
 // AsQuestion returns request as it is in a Bundle for an address.
 func AsQuestion(request Request, to netip.AddrPort) Question {
-	alone := MaxDatagram - BundleRoom(to) - EmptyBundleSize + SizeAsPart(request) - partOverhead
-	longest := min(max(longestReply(request, to), Amplification*alone), MaxDatagram)
-	return Question{uint8((longest + replyUnit - 1) / replyUnit), request}
+	return SizedQuestion(request, SizeAsPart(request), to)
 }
+
+// SizedQuestion is AsQuestion for a caller that has the request's SizeAsPart.
+func SizedQuestion(request Request, size int, to netip.AddrPort) Question {
+	alone := MaxDatagram - BundleRoom(to) - EmptyBundleSize + size - partOverhead
+	longest := min(max(longestReply(request, to), Amplification*alone), MaxDatagram)
+	return Question{inReplyUnits(longest), request}
+}
+
+func inReplyUnits(bytes int) uint8 { return uint8((bytes + replyUnit - 1) / replyUnit) }
 
 // Room returns how many bytes the body of q's reply may take.
 func (q Question) Room(from netip.AddrPort) int {
@@ -115,7 +122,8 @@ func (p *Packet) Requests(length int, from netip.AddrPort) iter.Seq2[*Packet, in
 		}
 		bundle, bundled := p.Body.(*Bundle)
 		if !bundled {
-			yield(p, Room(length, from))
+			room, _ := p.Room(length, from)
+			yield(p, room)
 			return
 		}
 		for n, q := range bundle.Requests {

@@ -94,7 +94,7 @@ var (
 var examples = []Body{
 	&Refusal{CatchingUp},
 	&Ping{},
-	&Pong{},
+	&Pong{Usual: 85, Growth: 2},
 	&Find{Point: point, Radius: 1 << 48, Ring: 1, Choice: Choice{Lot: 0x1234, Limit: 20}},
 	&Found{Whole: true, Advice: Advice{Open: 5, Needed: 6}, Size: 2_000_000, Count: 25, Contacts: contacts, Group: point},
 	&Get{Point: point, Page: firstPage, Stripe: 3, Have: []record.Version{{Owner: 7, Seq: 9}}},
@@ -106,7 +106,7 @@ var examples = []Body{
 	&Synced{Covers: true, Through: keyspace.All.Last, Announcements: []Announcement{signed}, Renewals: []Renewal{{second.Position, second.Link}}},
 	&Announce{signed},
 	&Compare{Scope: scope, Parts: 16},
-	&Compared{CaughtUp: true, Radius: 1 << 52, Parts: []Part{{Everything.Last, 0x4444444444444444, 100}}},
+	&Compared{CaughtUp: true, Radius: 1 << 52, Kept: 1 << 53, ServedAgo: 1, SettledFor: 600, GapAgo: 7200, Parts: []Part{{Everything.Last, 0x4444444444444444, 100}}},
 	&Pull{Scope: scope, Have: []uint32{0x55555555}},
 	&Pulled{true, []Store{{Record: sample, Home: 4}, {Record: sample}}},
 	&Probe{0x0123456789abcdef, 0x8888888888888888, false},
@@ -125,7 +125,7 @@ var examples = []Body{
 	&Offer{More: true, Salt: 0x9999999999999999, Stretches: []Stretch{{Everything, 0x4444444444444444}}, Listed: []Listing{{Place{point, 7}, 9}}, Copies: []Store{{Record: sample}}},
 	&Offered{Held: 1, Wanted: 2, Outdated: 2, Pulling: true},
 	&Audit{Salt: 0x77777777, Parts: []AuditPart{{keyspace.Range{First: point, Last: point}, 0x88888888}}},
-	&Audited{Differs: 1, Displaced: sample},
+	&Audited{Differs: 1, Returned: now, Forgot: true, Displaced: sample},
 	&PassRing{holderID.Key, Ring{contacts[0], 0x8888888888888888}},
 	&Ring{contacts[0], 0x8888888888888888},
 	&CallBack{0x8888888888888888, 0x9999999999999999},
@@ -144,6 +144,9 @@ var examples = []Body{
 	&Gathered{true, []Seen{{heartbeat}, {}}},
 	&Pin{[]Pinned{{askerID.Key, heartbeat}}},
 	&Notice{askerID, NoticeHops, 0x8888888888888888, holderID.Position, sample.Version()},
+	&Identify{},
+	&Identified{[]byte("v0.1.0")},
+	&Clients{contacts[0].Addr},
 }
 
 // exchange returns body as the asker would send it, or the holder reply with it.
@@ -205,6 +208,12 @@ func TestPaddingMakesRoomForTheReply(t *testing.T) {
 	}
 }
 
+func unpaddedGet() *Packet {
+	p, _, _ := exchange(examples[kindGet])
+	p.Unpad(p.Body.(Request))
+	return p
+}
+
 func TestVectors(t *testing.T) {
 	const file = "../../docs/protocol-vectors.txt"
 	var b strings.Builder
@@ -244,6 +253,16 @@ func TestVectors(t *testing.T) {
 		hex(name+".datagram", seal(t, body))
 	}
 
+	b.WriteString("\n# The holder's short name with salt 77777777, and a list that is abridged with it.\n")
+	hex("short", abridged.Known[0])
+	for _, body := range abridgedExamples {
+		p, _, _ := exchange(body)
+		hex("short."+strings.ToLower(reflect.TypeOf(body).Elem().Name()), encode(p))
+	}
+
+	b.WriteString("\n# The Get without padding.\n")
+	hex("unpadded.get", encode(unpaddedGet()))
+
 	b.WriteString("\n# With a raised difficulty: the work of the asker's key with stamp 999999999999, and where stamps go.\n")
 	const stamp = 0x999999999999
 	stamped, pong := signed, &Packet{Position: holderID.Position, Clock: now, To: contacts[0].Addr, Raise: Raise{22, stamp}, Body: &Pong{}}
@@ -278,10 +297,11 @@ func FuzzPeek(f *testing.F) {
 }
 
 func FuzzMessage(f *testing.F) {
-	for _, body := range examples {
+	for _, body := range slices.Concat(examples, abridgedExamples) {
 		p, _, _ := exchange(body)
 		f.Add(encode(p))
 	}
+	f.Add(encode(unpaddedGet()))
 	decode := func(message []byte) (p Packet, ok bool) {
 		c := coder{buf: message, reading: true}
 		p.code(&c)

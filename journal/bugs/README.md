@@ -6,14 +6,16 @@ says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
 their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md), [leads-since-da6697dd.md](leads-since-da6697dd.md) and [leads-since-da7dc983.md](leads-since-da7dc983.md) have the later ones.
 
+The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, unless they were written after that. [scripts.md](../scripts.md) says which are kept.
+
 ## Keeping records
 
 - [A founder whose friends were behind routers timed out at a new address](holders/x-moved-founder-of-homes.md)
 - [A restored founder that started before its network said "not found"](holders/x-restored-before-network.md)
 - [A founder that was restored from its first day's backup said "not found"](holders/x-first-day-backup.md)
-- [Eight new members end the doubt of a founder without its store (open)](holders/x-eight-new-members.md)
-- [One liar ends the doubt about a paused holder's edits (open)](holders/x-liar-ends-doubt.md)
-- [A sole holder's records are denied just after it returns (open)](holders/x-lapsed-holder-returns.md)
+- [Eight new members end the doubt of a founder without its store](holders/x-eight-new-members.md), which [a lineage](../copies.md) has since cured
+- [One liar ends the doubt about a paused holder's edits](holders/x-liar-ends-doubt.md)
+- [A sole holder's records are denied just after it returns](holders/x-lapsed-holder-returns.md)
 - [A restart made a full holder vouch for keys that it had declined](holders/x-restart-forgets-declined.md)
 - [A newcomer's record ended a founder's doubt about its lost store](holders/x-newcomers-record-ends-store-lost.md)
 - [A slow clock hid the edits that a member had missed](holders/x-slow-clock-hides-missed-edits.md)
@@ -62,8 +64,8 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 
 - [T10: holders forgot the versions that a restored owner had displaced](publishing/t10-displaced-versions-forgotten.md)
 - [T11: a list that was given offline under a slow clock loses to an earlier word (no design can avoid it)](publishing/t11-unsent-word-with-a-slow-date.md)
-- [T12: among under 8 members, a restore can take a pointer back (open)](publishing/t12-pointer-goes-back-among-few.md)
-- [T13 and T14: a program's word ranks too high for one restore, and out of reach for another (open)](publishing/t13-t14-programs-lag.md)
+- [T12: among under 8 members, a restore can take a pointer back](publishing/t12-pointer-goes-back-among-few.md)
+- [T13 and T14: a program's word ranks too high for one restore, and out of reach for another](publishing/t13-t14-programs-lag.md)
 - [One start without the identity dropped all offers for once](publishing/x-new-identity-drops-offers-for-once.md)
 - [Leads on owners that could lose or undo a word, and what came of each](publishing/x-leads-on-owners.md)
 - [A backup that was restored while all others were off took a pointer back](publishing/x-lone-restore-takes-pointer-back.md)
@@ -225,7 +227,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Time ended a newcomer's doubt, and its hearing of its bootstrap peers](membership/x-time-ends-doubt.md)
 - [S1: newcomers counted each other towards the size in their link (partly fixed)](membership/s1-newcomers-count-each-other.md)
 - [S10: one bootstrap peer that left long ago stops a newcomer without a link (open)](membership/s10-stale-bootstrap-peer.md)
-- [S2: a newcomer without a count trusted whoever answered (partly fixed)](membership/s2-only-liars-answer.md)
+- [S2: a newcomer without a count trusted whoever answered (partly fixed)](membership/s2-only-liars-answer.md). The rest is [a limit](../vouchers.md#s2-is-a-limit)
 - [S3: twenty IDs around a key told a light client the network's size](membership/s3-light-client-believes-size.md)
 - [S5: a member with an open port called itself unreachable for half an hour](membership/s5-open-port-in-doubt.md)
 - [S6: liars got half of the places in links](membership/s6-sources-fill-invitations.md)
@@ -367,7 +369,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [A disk that stalled for 15 s ended watches for good](disks/x-stalled-disk-ends-watch.md)
 - [A renewal during a read error dropped displaced versions](disks/x-renewal-drops-displaced.md)
 - [An old link undid a raise in a `network.toml` that could not be read](disks/x-unread-network-file.md)
-- [A bad sector kept every file of `held` (partly fixed)](disks/x-bad-sector-pins-vault.md)
+- [A bad sector kept every file of `held`](disks/x-bad-sector-pins-vault.md)
 - [U7: one bad sector in `held` blocked updates and copying, and stops the next start](disks/u7-bad-sector-in-held.md)
 - [Names that could not be read for a moment were trimmed away](disks/x-names-trimmed-after-read-error.md)
 - [A salvage that lost one floor gave up all of an owner's archived marks](disks/x-salvage-loses-floor.md)
@@ -421,7 +423,7 @@ their states and tests at that commit, and [leads.md](leads.md) the suspicions t
 - [Kubo's provide removed an address of that Kubo which the user had published for once](leases/x-kubo-takes-users-address.md)
 - [A Kubo in a home with IPv6 was not published in IPv4](leases/x-kubo-with-ipv6-loses-ipv4.md)
 - [With no fault, 40% of a Kubo's 900 pins were never published](leases/x-kubos-round-never-completes.md)
-- [A clock that was put right after the start published a client that had left (open)](leases/x-late-clock-revives-lease.md)
+- [A clock that was put right after the start published a client that had left](leases/x-late-clock-revives-lease.md)
 - [A node that could not write `leases.jsonl` passed its health check](leases/x-leases-file-unseen.md)
 - [After a restart at a new address, torrents held back Kubo's records and renewals](leases/x-leases-hold-back-library.md)
 - [A later seeder was missed when the router mapped qBittorrent's port to another](leases/x-mapped-port-misses-seeder.md)

@@ -1,6 +1,6 @@
 # Leads since 664b5929
 
-These are suspicions that nobody has followed to the end. [leads.md](leads.md) has earlier ones, and [scripts/](scripts/README.md) the scripts that are named here.
+These are suspicions that nobody has followed to the end. [leads.md](leads.md) has earlier ones. The scripts that are named here are in `journal/bugs/scripts` at 4460e890.
 
 ## From a model that tested the clients
 

@@ -1,6 +1,6 @@
 # Leads since da6697dd
 
-These are suspicions that nobody has followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) has earlier ones. The scripts that are named here are in the folders of [scripts/](scripts/README.md) whose names end in `-2`.
+These are suspicions that nobody has followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md) has earlier ones. The scripts that are named here are in the folders of `journal/bugs/scripts` at 4460e890 whose names end in `-2`.
 
 ## From a model that tested the clients
 

@@ -1,6 +1,6 @@
 # Leads since da7dc983
 
-These are suspicions that models which tested the system had no time to follow. A lead is not a known bug.
+These are suspicions that models which tested the system had no time to follow. A lead is not a known bug. The scripts that are named here are in `journal/bugs/scripts` at 4460e890.
 
 ## The operator's tools
 
@@ -61,7 +61,7 @@ The page was only read. The HTTP API was not given bad input, and no library of 
 
 ## Leads from checked histories
 
-All runs were at 25b87665. [RUN.md](scripts/history-4/RUN.md) has the histories and their verdicts.
+All runs were at 25b87665. [Another page](../histories-at-25b87665.md) has the histories and their verdicts.
 
 ### Seen on real processes, and not cut down
 

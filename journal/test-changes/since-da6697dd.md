@@ -83,8 +83,8 @@ This covers `internal/gateway` and `libp2prouter` up to faf8ebb6. The judgements
 
 | Test | Change | Judgement |
 |---|---|---|
-| `TestAVPNThatIsDownIsExpectedBack` | Replaced by `TestACallWhileTheVPNIsDownTakesNoEarlierLeaseWithIt`, with the opposite expectation | **Weaker.** The old one was wrong to expect a VPN back for good, but it guarded N3. The new one expects the later source to stay suspended, and does not see that a round moves every earlier lease to that source. See [round-while-vpn-is-down-ends-all](round-while-vpn-is-down-ends-all.md) |
-| `TestALinkThatComesLaterMakesNoLineAVPN` | Rewritten as a story | **Weaker.** The old one held that the line is no tunnel while the later link has a gateway. The new one removes that gateway before the address changes, and so avoids the case that now fails. The old one was right. See [ppp-line-loses-records-at-new-address](ppp-line-loses-records-at-new-address.md) |
+| `TestAVPNThatIsDownIsExpectedBack` | Replaced by `TestACallWhileTheVPNIsDownTakesNoEarlierLeaseWithIt`, with the opposite expectation | **Weaker.** The old one was wrong to expect a VPN back for good, but it guarded N3. The new one expects the later source to stay suspended, and does not see that a round moves every earlier lease to that source. See round-while-vpn-is-down-ends-all |
+| `TestALinkThatComesLaterMakesNoLineAVPN` | Rewritten as a story | **Weaker.** The old one held that the line is no tunnel while the later link has a gateway. The new one removes that gateway before the address changes, and so avoids the case that now fails. The old one was right. See ppp-line-loses-records-at-new-address |
 | `TestAServiceTakesNoOtherProgramsSocketForKubos` | Each call now has an earlier lease | **Narrower.** It no longer holds that a new name of a plain Kubo is published. That expectation was the cause of forwarded-name. The changelog names the cost for keys from `ipfs key gen`, but Kubo's own name before its first provide is withheld too |
 | `TestAConfirmationStaysWithItsKuboWhenContainersSwapAddresses` | The published name is now the peer's own ID | **Narrower,** by a cost that the changelog names. Its check that the other Kubo's name is suspended now holds for any new name from a container, so it shows less |
 | `TestAConfirmationDoesNotOutlastAReturnToTheSameVPN` | Checks a new call, and not the earlier source | As strict for new keys. The old one wanted the open client's records withdrawn, which was the bug open-namesake |
@@ -92,8 +92,8 @@ This covers `internal/gateway` and `libp2prouter` up to faf8ebb6. The judgements
 | `TestARoundInAVPNBringsBackNoAddressOfTheHomes` and `TestTheMachinesOtherAddressesArePublishedOnlyOutsideAVPNAndIfTheyAreNeeded` | The router is no longer told which address is the home's | As strict or stricter |
 | `TestRecordsWithAnAddressOfTheHomesDoNotFollowTheNodeIntoAVPN` | `Shows` in place of `ShowsMachine` | As strict |
 | The known bugs ppp-over-ppp, forwarded-name, line-beside-link, inherited-confirmation and V5, and the upgrade of open-namesake | They now expect the right result | As strict. The third, fourth and fifth have further checks |
-| `TestAnOpenClientKeepsItsRecordsIfItStartsAfterANamesakeInAVPN` | Expects the right result, and has more steps | As strict in the old steps. The new ones accept that an open client which restarts alone is withheld, which da6697dd did not do if both had run side by side. See [confirming-frees-stopped-namesake](confirming-frees-stopped-namesake.md) |
-| `TestAKuboThatNamesTheHomeFromInsideAVPNIsNotPublishedAsItIs` | Deleted | The fix is in `ipfs`, where `TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN` is now stricter. No test has an AutoTLS name from outside the VPN. See [tls-name-spells-home-in-vpn](tls-name-spells-home-in-vpn.md) |
+| `TestAnOpenClientKeepsItsRecordsIfItStartsAfterANamesakeInAVPN` | Expects the right result, and has more steps | As strict in the old steps. The new ones accept that an open client which restarts alone is withheld, which da6697dd did not do if both had run side by side. See confirming-frees-stopped-namesake |
+| `TestAKuboThatNamesTheHomeFromInsideAVPNIsNotPublishedAsItIs` | Deleted | The fix is in `ipfs`, where `TestAHomeAddressThatKuboHasFromItsRouterIsNotPublishedInAVPN` is now stricter. No test has an AutoTLS name from outside the VPN. See tls-name-spells-home-in-vpn |
 | `TestAKuboThatFindsNoBlockIsConnectedToTheFilesPresentProviders` | The fake Kubo gives a listening address | As strict |
 | `TestDiagnosis` | `Waiting` in place of `Left`, and one more row | As strict |
 | The fake machine's inodes, and `Kept` in the fake gates | Harness only | No expectation has changed. `Kept` returns nothing in the fakes of both the tracker and the router, so their tests do not cover a renewal that stays under its earlier source |

@@ -75,4 +75,4 @@ From reading, the changes to existing tests in a62c0d37, 998bd712, 720bedf2, a7f
 
 ## A fix that was undone
 
-`TestAClockThatIsPutRightAfterTheStartRevivesNoLease` is now an expected failure, since its fix unpublished running programs. Nobody else has read that change. [The last check](../bugs/scripts/final-4/RESULT.md) has the verdicts on the five commits before it.
+`TestAClockThatIsPutRightAfterTheStartRevivesNoLease` is now an expected failure, since its fix unpublished running programs. Nobody else has read that change. [The last check](../check-at-357243c5.md) has the verdicts on the five commits before it.

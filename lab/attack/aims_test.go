@@ -167,7 +167,7 @@ func TestOwePosesAsASourceThatNeverGivesAndPosesAsCatchingUp(t *testing.T) {
 	s := sybils(t, scenario.Owe)
 	a, scope := s.start(0), wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}
 	compared := s.ask(a, &wire.Compare{Scope: scope, Parts: 1, Calling: true}).Body.(*wire.Compared)
-	if !compared.Owing || !compared.Unsettled {
+	if !compared.Owing || !compared.CaughtUp || compared.Unsettled {
 		t.Errorf("it said %+v", compared)
 	}
 	pulled, answer := s.ask(a, &wire.Pull{Scope: scope}).Body.(*wire.Pulled), s.get(a)
@@ -176,6 +176,36 @@ func TestOwePosesAsASourceThatNeverGivesAndPosesAsCatchingUp(t *testing.T) {
 	}
 	if !slices.ContainsFunc(s.overhear(a, 2*movePeriod), func(p *wire.Packet) bool { pull, ok := p.Body.(*wire.Pull); return ok && pull.CatchingUp }) {
 		t.Error("it never pulls")
+	}
+}
+
+func TestDripGivesABackdatedRecordAndThenItsEdit(t *testing.T) {
+	s := sybils(t, scenario.Drip)
+	a, pull := s.start(0), &wire.Pull{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}}
+	copies := func() []wire.Store { return s.ask(a, pull).Body.(*wire.Pulled).Copies }
+	first, atOnce := copies(), copies()
+	s.overhear(a, dripGap)
+	second := copies()
+	if len(first) != 1 || len(atOnce) > 0 || len(second) != 1 {
+		t.Fatalf("it gave %d, %d and %d records", len(first), len(atOnce), len(second))
+	}
+	was, is := first[0].Record, second[0].Record
+	if is.Key() != was.Key() || is.Edit() <= was.Edit() || s.now.Sub(is.Issued()) < dripAge-time.Second {
+		t.Errorf("it gave %v, and then %v", was, is)
+	}
+}
+
+func TestVouchClaimsToHaveStayedAndLostToHaveMissedEverything(t *testing.T) {
+	compare := &wire.Compare{Scope: wire.Scope{Radius: keyspace.Everywhere, Span: wire.Everything}, Parts: 1}
+	s := sybils(t, scenario.Vouch)
+	a := s.start(0)
+	if c := s.ask(a, compare).Body.(*wire.Compared); !c.CaughtUp || c.Unsettled || c.Owing || c.Parts[0].Sum != 0 || s.get(a).Unsure {
+		t.Errorf("one that vouches said %+v", c)
+	}
+	s = sybils(t, scenario.Lost)
+	a = s.start(0)
+	if c := s.ask(a, compare).Body.(*wire.Compared); !c.Forgot || c.GapAgo == 0 || !s.get(a).Outdated {
+		t.Errorf("one that poses as lost said %+v", c)
 	}
 }
 

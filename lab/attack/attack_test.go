@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -210,7 +211,7 @@ func TestALingererHasItsWholeListFetchedAndNeverShowsWhatItClaims(t *testing.T) 
 	}
 	answer := s.ask(a, &wire.Get{Page: wire.Page{Limit: 1}}).Body.(*wire.Answer)
 	took := s.now.Sub(began) + 2*s.plan.Links.Delay(asker, a.id)
-	if len(answer.Page) == 0 || took <= s.patience {
+	if len(answer.Page) == 0 || took < lookup.FollowUpTime(s.patience)-time.Millisecond {
 		t.Fatalf("it claims %v, after %v", answer.Page, took)
 	}
 	if s.ask(a, &wire.Get{Have: answer.Page}) != nil {

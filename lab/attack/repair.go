@@ -9,8 +9,13 @@ import (
 // serveCompare vouches for itself, so as to count towards a catching up. Those who have something
 // to offer differ everywhere, so that they are pulled from. The rest have nothing to compare.
 func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
-	if q.behaviour == scenario.Owe {
+	switch q.behaviour {
+	case scenario.Owe, scenario.Drip:
 		return a.owe(m)
+	case scenario.Vouch:
+		return vouch(m)
+	case scenario.Lost:
+		return a.poseAsLost(m)
 	}
 	reply := &wire.Compared{CaughtUp: true, Radius: keyspace.Everywhere}
 	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge || q.behaviour == scenario.Bluff {
@@ -26,8 +31,13 @@ func (a *Attacker) serveCompare(q inquiry, m *wire.Compare) wire.Body {
 
 // servePull always has more to come, and offers old or altered versions of a
 // record that the asker should hold.
-func (a *Attacker) servePull(q inquiry) wire.Body {
+func (a *Attacker) servePull(q inquiry, pull *wire.Pull) wire.Body {
 	reply := &wire.Pulled{More: true}
+	if q.behaviour == scenario.Drip {
+		if r, ok := a.drip(q, pull); ok {
+			reply.Copies = []wire.Store{{Record: r}}
+		}
+	}
 	if q.behaviour == scenario.Replay || q.behaviour == scenario.Forge {
 		if r, ok := a.gang.hoard.near(q.Position); ok {
 			if q.behaviour == scenario.Forge {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
@@ -136,7 +135,7 @@ func (a *Attacker) squat() {
 	if a.attack.Kind != scenario.Sybil || !a.hostile() || a.id-a.attack.Peers[0] >= squatters {
 		return
 	}
-	p, homes := a.gang.cfg.Plan, lookup.Level(1)
+	p, homes := a.gang.cfg.Plan, record.Level(1)
 	for i := range p.Attacks {
 		if t, targets := tacticOf(&p.Attacks[i]), p.Attacks[i].Targets; t != nil && t.squats {
 			a.bury(keyOf(p, targets[a.rand.IntN(len(targets))]), homes[int(a.id)%len(homes)])

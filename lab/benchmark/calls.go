@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/devnet"
+	"github.com/lanternway/lanternway/internal/host/child"
 )
 
 // The main benchmark repeats keys, and uses one interface. These cases time each of the main calls through each
@@ -231,11 +232,8 @@ func (s *callSeries) cpu() time.Duration {
 
 // launch starts a program, and returns what interrupts it and waits for its end.
 func launch(program string, arguments ...string) (stop func(), err error) {
-	cmd := exec.Command(program, arguments...)
-	return func() {
-		_ = cmd.Process.Signal(os.Interrupt) // If it has ended already, the calls have shown that.
-		_ = cmd.Wait()
-	}, cmd.Start()
+	p, err := child.Start(exec.Command(program, arguments...), "")
+	return func() { p.Stop(os.Interrupt) }, err
 }
 
 // retry calls try until it succeeds, for at most two minutes.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -23,6 +25,9 @@ import (
 const (
 	// coldCalls is how many lookups are made, and how many publishes. Each goes to a zone of its own.
 	coldCalls = 50
+	// The warm lookups are of warmKeys, whose members even a quiet node has room to remember. Rounds of them are
+	// warmGap apart, or they would be spot checks.
+	warmKeys, warmRounds, warmGap = 20, 4, 10 * time.Second
 	// coldRequests is how many requests of each kind the node serves.
 	coldRequests = 300
 	// The gaps let the node fall asleep, as it does between the requests of a real network.
@@ -91,6 +96,9 @@ func amongStrangers(ctx context.Context, program, dir string) error {
 		return err
 	}
 	if err := c.lookUp(ctx, keys[:coldCalls]); err != nil {
+		return err
+	}
+	if err := c.lookUpWarm(ctx, keys[:warmKeys]); err != nil {
 		return err
 	}
 	err = c.call(ctx, "publish", func(i int) error {
@@ -208,6 +216,35 @@ func (c *coldCase) lookUp(ctx context.Context, keys []lanternway.Key) error {
 		}
 		return nil
 	})
+}
+
+// lookUpWarm shows what a lookup costs a busy reader, which has met the members before and makes many at once.
+func (c *coldCase) lookUpWarm(ctx context.Context, keys []lanternway.Key) error {
+	var times []time.Duration
+	for range warmRounds {
+		time.Sleep(warmGap)
+		own, err := c.each(1, 0, func(int) error {
+			errs := make([]error, len(keys))
+			var calls sync.WaitGroup
+			for i, key := range keys {
+				calls.Go(func() {
+					a, err := c.client.Find(ctx, key, api.Query{})
+					if len(a.Records) != 1 {
+						errs[i] = errors.Join(fmt.Errorf("a lookup gave %v", a.Records), err)
+					}
+				})
+			}
+			calls.Wait()
+			return errors.Join(errs...)
+		})
+		if err != nil {
+			return err
+		}
+		times = append(times, own/time.Duration(len(keys)))
+	}
+	times = times[1:] // The first round meets the listers that the cold lookups had not drawn.
+	show("warm", "%.1f to %.1f ms of CPU at the caller for a lookup", ms(slices.Min(times)), ms(slices.Max(times)))
+	return nil
 }
 
 // call makes coldCalls calls, and shows what one costs all peers together.

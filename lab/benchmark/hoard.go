@@ -21,7 +21,7 @@ import (
 	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/host/store"
 	"github.com/lanternway/lanternway/internal/record"
@@ -102,7 +102,7 @@ func fillMarks(dir string) error {
 	if err != nil {
 		return err
 	}
-	for owner := uint64(1); owner <= query.MaxMarks/1000+1 && err == nil; owner++ {
+	for owner := uint64(1); owner <= marks.MaxInMemory/1000+1 && err == nil; owner++ {
 		entries := make([]dht.Entry, 1000)
 		for i := range entries {
 			edit := record.Millis(time.Now()) - uint64(i)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/host/child"
 )
 
 // An upkeep measures an owner whose whole library has fallen due for renewal, at the default upload cap. There are as
@@ -81,12 +82,12 @@ func (w stopwatch) String() string {
 // restart runs a node again with the default cap, and waits until it answers.
 func restart(ctx context.Context, n *devnet.Node) (stop func(), err error) {
 	uploadCap := fmt.Sprint(lanternway.DefaultUploadCap / 1000)
-	cmd := exec.Command(n.Command[0], append(n.Command[1:], "--upload-cap", uploadCap)...)
-	if err := cmd.Start(); err != nil {
+	p, err := child.Start(exec.Command(n.Command[0], append(n.Command[1:], "--upload-cap", uploadCap)...), "")
+	if err != nil {
 		return func() {}, err
 	}
-	n.PID, stop = cmd.Process.Pid, func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
-	return stop, awaitStatus(ctx, *n, func(api.Status) bool { return true })
+	n.PID = p.Pid
+	return p.Kill, awaitStatus(ctx, *n, func(api.Status) bool { return true })
 }
 
 func awaitStatus(ctx context.Context, n devnet.Node, ready func(api.Status) bool) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/devnet"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/host/child"
 )
 
 const (
@@ -152,15 +153,14 @@ func (s *surge) report(offered, right float64) error {
 func (s *surge) start(ctx context.Context, program, dir string) (stop func(), err error) {
 	cmd := exec.CommandContext(ctx, "taskset", "-c", s.cores, program, "devnet", "--nodes", strconv.Itoa(surgeNodes), "--dir", dir)
 	cmd.Stderr, cmd.Cancel = os.Stderr, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	if err := cmd.Start(); err != nil {
+	p, err := child.Start(cmd, "")
+	if err != nil {
 		return nil, err
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- cmd.Wait() }()
 	for {
 		select {
-		case err := <-ended:
-			return nil, errors.Join(errors.New("the devnet has stopped"), err)
+		case <-p.Ended():
+			return nil, errors.Join(errors.New("the devnet has stopped"), p.Wait())
 		case <-time.After(100 * time.Millisecond):
 		}
 		nodes, _ := devnet.List(dir) // It is not there until they all serve.
@@ -171,7 +171,7 @@ func (s *surge) start(ctx context.Context, program, dir string) (stop func(), er
 		}
 		if len(nodes) > 0 {
 			s.nodes, s.open = nodes, make(chan struct{}, maxOpen)
-			return func() { _, _ = cmd.Cancel(), <-ended }, nil
+			return func() { p.Stop(syscall.SIGTERM) }, nil
 		}
 	}
 }

@@ -26,6 +26,9 @@ type Answer struct {
 	// Records are the signed bytes of a lookup's answer, or of the record that was saved.
 	Records  [][]byte
 	Receipts []check.Receipt
+	// Unconfirmed are the signed bytes of the records that came with a time-out, and Reason is why it was one.
+	Unconfirmed [][]byte
+	Reason      string
 	// Value is the one that the node showed with a pointer's record.
 	Value string
 	// Dead are the signed bytes of the withdrawals and the expired versions that a lookup saw.
@@ -37,6 +40,7 @@ type Answer struct {
 	Presences []history.Presence
 	Answered  time.Duration
 	CheckCost history.Cost
+	Asks      []history.Ask
 }
 
 // HashOf returns the Answer.Cursor for a cursor in any form, of which the zero value is none.
@@ -59,23 +63,30 @@ type Scribe struct {
 func (s *Scribe) Line(step plan.Step, a Answer) history.Line {
 	key := s.Plan.RecordKey(step.Key, s.PublicKey)
 	call := history.Call{Peer: step.Peer, Key: step.Key, Start: step.At, End: a.End, Outcome: a.Outcome, Cost: a.Cost}
-	var records, dead []history.Record
-	for _, signed := range a.Records {
-		records = append(records, s.Verifier.Record(key.Append(nil), signed))
+	verify := func(all [][]byte) (records []history.Record) {
+		for _, signed := range all {
+			records = append(records, s.Verifier.Record(key.Append(nil), signed))
+		}
+		return records
 	}
-	for _, signed := range a.Dead {
-		dead = append(dead, s.Verifier.Record(key.Append(nil), signed))
-	}
+	records, unconfirmed, dead := verify(a.Records), verify(a.Unconfirmed), verify(a.Dead)
 	_, pointer := s.Plan.PointerOf(step.Key)
-	if pointer && len(records) > 0 && !hasValue(records[0], step, a.Value) {
-		records[0].Forged = true
+	for _, shown := range [][]history.Record{records, unconfirmed} {
+		if pointer && len(shown) > 0 && !hasValue(shown[0], step, a.Value) {
+			shown[0].Forged = true
+		}
 	}
 	for i, presence := range a.Presences {
 		records[i].Presence = presence
 	}
 	if step.Do == plan.Lookup {
+		var gateway *plan.PeerID
+		if asked := s.Plan.Asked(step.Peer); asked != step.Peer {
+			gateway = &asked
+		}
 		return history.Line{Lookup: &history.Lookup{
 			Call: call, FollowUp: step.FollowUp, Newcomer: step.Newcomer, First: a.First, Records: records, Dead: dead,
+			Unconfirmed: unconfirmed, Reason: a.Reason, Asks: a.Asks, Gateway: gateway,
 			Light: s.Plan.Peers[step.Peer].Light, Online: s.AsksOnline(step), Answered: a.Answered, CheckCost: a.CheckCost,
 			Page: a.Walk.page, Began: a.Walk.began, Cursor: a.Cursor, More: step.FollowUp && a.Cursor != 0 && !a.Walk.endless(s.Plan),
 		}}

@@ -20,9 +20,12 @@ import (
 // The numbers in the promises. They are written here again, not imported, so that changing the node cannot change
 // what it is held to.
 const (
-	quorum  = 8
-	closest = 20
-	grace   = 60 * time.Second
+	quorum   = 8
+	closest  = 20
+	grace    = 60 * time.Second
+	promptly = 5 * time.Second
+	// A member that falls silent stays on the others' lists for at least leastLapse, and at most mostLapse.
+	leastLapse, mostLapse = 12 * time.Minute, 32 * time.Minute
 	// starvation is the packets a second below which a throttle excuses a loss.
 	starvation = 10
 )
@@ -49,6 +52,7 @@ func Judge(dirs ...string) (*Report, error) {
 
 	report := &Report{Scenario: r.Scenario, Mode: r.Mode, Nodes: r.Nodes, Seed: r.Seed, Replay: r.Replay, Commit: r.Commit, Notes: r.notes}
 	report.listViolations(keys)
+	report.listWrong(r.network, keys)
 	report.measureCalls(r, keys, r.measured())
 	report.measureUpkeep(r, r.measured())
 	report.measureMachines(r, r.measured())

@@ -23,6 +23,8 @@ type key struct {
 	walks Tally
 	// queue has every owner in the order of arrival.
 	queue queue
+	// bursts are the times at which the key was read fast enough to be hot, in order.
+	bursts []time.Duration
 	// attacked is when an attacker's record was first seen under the key.
 	attacked time.Duration
 }
@@ -36,8 +38,10 @@ type lookup struct {
 	// If it asked who is online: the key had an honest provider that was up, and the answer began with one.
 	providerUp, onlineFirst bool
 	excused                 bool // It returned an older version, but every honest copy of the newer was gone.
-	// denies says that it failed with a wrong answer: it lacked an owner who was due, and said that there were no more.
+	// denies says that it failed with a wrong answer: it lacked an owner who was live, and said that there were no more.
 	denies bool
+	// showsAll says that it timed out, and its unconfirmed records were of all the owners that an answer must have.
+	showsAll bool
 	// denialExcused says why such an answer was no violation.
 	denialExcused excuse
 	// These say that it breaks a rule that is reported and not enforced. See [Lookups].
@@ -56,23 +60,33 @@ type finding struct {
 	calls []fmt.Stringer
 	// lastCopyCutOff says that of those known to have had the newer version only the owner was up, with no path to an honest peer.
 	lastCopyCutOff bool
+	// onlyLiars says that attackers could answer the reader, and no honest peer that is known to have had the record.
+	onlyLiars bool
 }
 
 // comesFrom reports whether f is explained by callers that had no path, as pathless says: either the publisher, or
-// every reader. That explains no record that a reader could have refused by itself.
+// most of the readers. That explains no record that a reader could have refused by itself.
 func (f finding) comesFrom(pathless func(history.Call) bool) bool {
-	publisher, readers := false, f.rule != falseSaved
+	publisher, readers, readersWithout := false, 0, 0
+	read := func(c history.Call) {
+		readers++
+		if pathless(c) {
+			readersWithout++
+		}
+	}
 	for _, call := range f.calls {
 		switch c := call.(type) {
 		case publish:
 			publisher = pathless(c.Call)
 		case *lookup:
-			readers = readers && pathless(c.Call)
+			read(c.Call)
 		case answer:
-			readers = readers && pathless(c.Call)
+			read(c.Call)
 		}
 	}
-	return slices.Contains([]rule{stale, lost, denied, falseSaved}, f.rule) && (publisher || readers)
+	// A loss takes many misses. Too few of them to make one may have had a path.
+	byReaders := 2*readersWithout > readers && readers-readersWithout < leastFollowUps
+	return slices.Contains([]rule{stale, lost, denied, falseSaved}, f.rule) && (publisher || byReaders)
 }
 
 // judge applies every rule to the key's calls.
@@ -97,6 +111,7 @@ func (k *key) judge(n *network) {
 		k.judgeAnswer(n, owners, &k.lookups[i])
 	}
 	k.judgeWalks(n, owners)
+	k.findBursts(n)
 	for i := range k.lookups {
 		k.judgeDenial(n, owners, &k.lookups[i])
 	}
@@ -153,6 +168,12 @@ func (l lookup) String() string {
 	}
 	if len(l.Records) > shown {
 		records = append(records, fmt.Sprintf(" and %d more", len(l.Records)-shown))
+	}
+	if l.Reason != "" {
+		records = append(records, fmt.Sprintf(" (%s)", l.Reason))
+	}
+	for _, r := range l.Unconfirmed[:min(len(l.Unconfirmed), shown)] {
+		records = append(records, fmt.Sprintf(", unconfirmed owner %d seq %d", r.Owner, r.Seq))
 	}
 	return describe(l.Call, verb) + strings.Join(records, "")
 }

@@ -26,6 +26,7 @@ func (f failure) String() string {
 }
 
 // judgeRecords looks for forged, expired and stale records. A lookup counts once under each rule that it breaks.
+// An unconfirmed record may be stale, and is held to the rest.
 func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 	var broke [rules]bool
 	violates := func(r rule, what string, calls ...fmt.Stringer) {
@@ -35,9 +36,8 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 		}
 	}
 	clock := n.returned(l.Call) + n.peer(l.Peer).clockAt(n.returned(l.Call))
-	settled := n.healed(l.Start-grace, l.End)
-	for i := range l.Records {
-		r := &l.Records[i]
+	healed := n.healed(l.Start-grace, l.End)
+	for r, confirmed := range l.shown {
 		o := all.find(r.Owner)
 		if r.Forged {
 			violates(forged, fmt.Sprintf("owner %d did not sign the seq %d returned for key %d", r.Owner, r.Seq, k.id))
@@ -55,7 +55,7 @@ func (k *key) judgeRecords(n *network, all owners, l *lookup) {
 			violates(expired, fmt.Sprintf("owner %d's seq %d was returned %v after its expiry, by the client's clock",
 				r.Owner, r.Seq, clock-r.Expires))
 		}
-		if !settled {
+		if !healed || !confirmed {
 			continue
 		}
 		if v := o.revived(n, *r, l.Call); v != nil {
@@ -119,9 +119,5 @@ func (k *key) judgeAnswer(n *network, all owners, l *lookup) {
 	default:
 		k.judgeFullPage(n, all, l, page)
 	}
-	// A time-out or a cursor says that there may be more. Without either, the node has said that there is not.
-	if l.failure != right && l.failure != wrong && l.Cursor == 0 && !page.full() &&
-		(l.Outcome == history.OK || l.Outcome == history.NotFound) {
-		l.denies = slices.ContainsFunc(all, func(o *owner) bool { return o.due(l.Call) != nil && !page.has(o.id) })
-	}
+	l.showsAll = l.failure == timedOut && l.unconfirmedAll(n, all)
 }

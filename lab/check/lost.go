@@ -152,7 +152,7 @@ func (k *key) longStreak(n *network, all owners, o *owner, lookups []answer) str
 // had room for o or owed it a senior's place. Where not all honest owners fit, that holds only of a first page with none of them.
 func (k *key) misses(n *network, all owners, l answer, o *owner) bool {
 	v := o.findable(l.whole())
-	if v == nil || l.page.has(o.id) {
+	if v == nil || l.page.has(o.id) || k.answersUnconfirmed(n, l.lookup, o) {
 		return false
 	}
 	owed := !l.page.full() || k.queue.senior(n, l.lookup, l.page, v)

@@ -22,7 +22,7 @@ type meter struct {
 
 	lookups, calm, newcomers, light, targets, absent, publishes, targetPublishes class
 	during                                                                       []class // By fault.
-	pointers                                                                     class
+	pointers, gateway, marooned, restarted, others                               class
 	online                                                                       onlineMeter
 	examples                                                                     map[string][]string
 }
@@ -30,12 +30,15 @@ type meter struct {
 // A class gathers calls of one kind. Those for one key must be added one after another.
 type class struct {
 	waits, firsts []time.Duration // Forever for a call that failed.
-	longest       time.Duration
+	ends          []time.Duration // However it ended.
 	failures      [wrong + 1]int
 	honestFirst   int
 	// displaced and padded count lookups that were right, but for a rule that is only reported.
 	displaced, padded int
 	cost              history.Cost
+	// unconfirmed counts the time-outs that had records. prompt counts the successes that came within promptly, and
+	// shownPromptly also the time-outs that showed as much.
+	unconfirmed, prompt, shownPromptly int
 	// falseNotFound and shortPages count the failures that were wrong answers.
 	falseNotFound, shortPages int
 
@@ -52,7 +55,9 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 	}
 	lookupPrice, publishPrice := run.priceOf(history.ForLookup, during), run.priceOf(history.ForPublish, during)
 	var watches watchMeter
+	var doubts doubtMeter
 	for _, k := range keys {
+		doubts.addKey(k, m.span)
 		watches.addKey(run, k, m.span)
 		for i := range k.lookups {
 			lookupPrice.add(k.lookups[i].Call)
@@ -66,6 +71,7 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 		}
 	}
 	r.Watches = watches.report()
+	r.Unconfirmed = doubts.report()
 	r.Lookups, r.Calm = m.lookups.asLookups(lookupPrice), m.calm.asLookups(lookupPrice)
 	r.Targets, r.Absent = m.targets.asLookups(lookupPrice), m.absent.asLookups(lookupPrice)
 	for i := range m.during {
@@ -73,6 +79,8 @@ func (r *Report) measureCalls(run *run, keys []*key, during span) {
 	}
 	r.Newcomers, r.Online = m.newcomers.asLookups(lookupPrice), m.online.report(lookupPrice)
 	r.Light, r.Pointers = m.light.asLookups(lookupPrice), m.pointers.asLookups(lookupPrice)
+	r.Gateway, r.Marooned = m.gateway.asLookups(lookupPrice), m.marooned.asLookups(lookupPrice)
+	r.Restarted, r.Others = m.restarted.asLookups(lookupPrice), m.others.asLookups(lookupPrice)
 	r.Publishes, r.TargetPublishes = m.publishes.asPublishes(publishPrice), m.targetPublishes.asPublishes(publishPrice)
 	r.LookupsPerSecond = ratio(r.Lookups.Count+r.Targets.Count+r.Absent.Count, (m.span.until - m.span.from).Seconds())
 	r.StoppedShare = run.network.stoppedShare(m.span)
@@ -113,6 +121,8 @@ func (m *meter) addLookup(k *key, l *lookup) {
 		m.Apart.DeniedNoCopy++
 	case beyondPartition:
 		m.Apart.DeniedBeyondPartition++
+	case cached:
+		m.Apart.DeniedCached++
 	case noExcuse:
 	}
 	switch {
@@ -136,6 +146,9 @@ func (m *meter) addLookup(k *key, l *lookup) {
 	default:
 		m.lookups.addLookup(l)
 		m.sliceAt(l.Start).Lookups.add(l.failure)
+		if len(l.Unconfirmed) > 0 {
+			m.sliceAt(l.Start).Unconfirmed++
+		}
 		m.noteLookup("lookups", l)
 		if m.run.network.calm(l.Start) {
 			m.calm.addLookup(l)
@@ -148,13 +161,26 @@ func (m *meter) addLookup(k *key, l *lookup) {
 		if k.pointer() {
 			m.pointers.addLookup(l)
 		}
-		if l.Light {
-			m.light.addLookup(l)
-		}
+		m.classOfReader(l).addLookup(l)
 		if l.Newcomer {
 			m.newcomers.addLookup(l)
 		}
 	}
+}
+
+// classOfReader returns the one of five parts of the lookups that l is in.
+func (m *meter) classOfReader(l *lookup) *class {
+	switch reader := m.run.network.peer(l.Peer); {
+	case l.Gateway != nil:
+		return &m.gateway
+	case l.Light:
+		return &m.light
+	case reader.Marooned:
+		return &m.marooned
+	case reader.justRestarted(l.Start):
+		return &m.restarted
+	}
+	return &m.others
 }
 
 func (m *meter) addPublish(k *key, p publish) {
@@ -207,7 +233,7 @@ func (t *Tally) add(f failure) {
 
 func (c *class) add(call history.Call, f failure) {
 	wait := call.End - call.Start
-	c.longest = max(c.longest, wait)
+	c.ends = append(c.ends, wait)
 	if f != right {
 		wait = history.Forever
 	}
@@ -222,6 +248,15 @@ func (c *class) add(call history.Call, f failure) {
 
 func (c *class) addLookup(l *lookup) {
 	c.add(l.Call, l.failure)
+	if len(l.Unconfirmed) > 0 {
+		c.unconfirmed++
+	}
+	if prompt := l.End-l.Start <= promptly; prompt && l.failure == right {
+		c.prompt++
+		c.shownPromptly++
+	} else if prompt && l.failure == timedOut && l.showsAll {
+		c.shownPromptly++
+	}
 	if l.honestFirst {
 		c.honestFirst++
 	}
@@ -247,10 +282,12 @@ func (c *class) addLookup(l *lookup) {
 
 func (c *class) asCalls(p *price) Calls {
 	slices.Sort(c.waits)
+	slices.Sort(c.ends)
 	packets, bytes := p.each(c.cost, len(c.waits))
 	return Calls{
 		Count: len(c.waits), P50: percentile(c.waits, 0.5), P99: percentile(c.waits, 0.99), P999: percentile(c.waits, 0.999),
-		Longest: millis(c.longest), PacketsEach: packets, BytesEach: bytes, Waits: distribution(c.waits),
+		Longest: percentile(c.ends, 1), EndedP99: percentile(c.ends, 0.99),
+		PacketsEach: packets, BytesEach: bytes, Waits: distribution(c.waits),
 	}
 }
 
@@ -266,6 +303,8 @@ func (c *class) asLookups(p *price) Lookups {
 	}
 	return Lookups{
 		Calls: c.asCalls(p), Success: ratio(c.failures[right], len(c.waits)), EvenSuccess: ratio(even, len(c.byKey)),
+		Within5s: ratio(c.prompt, len(c.waits)), ShownWithin5s: ratio(c.shownPromptly, len(c.waits)),
+		Unconfirmed: c.unconfirmed,
 		HonestFirst: ratio(c.honestFirst, len(c.waits)),
 		Undisplaced: ratio(c.failures[right]-c.displaced, len(c.waits)), Unpadded: ratio(c.failures[right]-c.padded, len(c.waits)),
 		NotFound: c.failures[notFound], TimedOut: c.failures[timedOut], Incomplete: c.failures[incomplete],

@@ -42,7 +42,8 @@ func TestWhatIsARightAnswer(t *testing.T) {
 		}, "absent"},
 		"absent, but timed out":     {func(s *story) { s.finds(bob, 20).Outcome = history.TimedOut }, "absent, timed out"},
 		"an error from a live peer": {func(s *story) { s.saved(10, seq(1)); s.finds(bob, 20).Outcome = history.Broken }, "lookups, broken"},
-		"a young provider missed":   {func(s *story) { s.finds(bob, 69, s.providers(3)[:2]...) }, "lookups"},
+		"a young provider missed":   {func(s *story) { s.finds(bob, 69, s.providers(3)[:2]...) }, "lookups, incomplete"},
+		"one left to the cursor":    {func(s *story) { s.finds(bob, 69, s.providers(3)[:2]...).Cursor = 1 }, "lookups"},
 		"an old provider missed":    {func(s *story) { s.finds(bob, 70, s.providers(3)[:2]...) }, "lookups, incomplete"},
 		"an old provider missed after an update": {func(s *story) {
 			s.saved(95, by(3, 2))
@@ -207,7 +208,7 @@ func TestAPopularKeyHidesNothing(t *testing.T) {
 		s.finds(bob, 20, seq(1))
 	}
 	s.finds(bob, 20).Key++
-	r := s.breaksNothing().Lookups
+	r := s.breaks(Violations{Denied: 1}).Lookups
 	equal(t, "success", [2]float64{r.Success, r.EvenSuccess}, [2]float64{0.99, 0.5})
 }
 
@@ -219,7 +220,7 @@ func TestHonestFirst(t *testing.T) {
 	s.finds(bob, 30, by(50, 1), seq(1))
 	s.finds(bob, 40, by(history.Stranger, 1), seq(1))
 	s.finds(bob, 50)
-	r := s.breaksNothing().Lookups
+	r := s.breaks(Violations{Denied: 1}).Lookups
 	equal(t, "success and honest first", [2]float64{r.Success, r.HonestFirst}, [2]float64{0.75, 0.25})
 }
 
@@ -347,13 +348,13 @@ func BenchmarkJudge(b *testing.B) {
 func TestWrongAnswersAreCountedApartFromOtherFailures(t *testing.T) {
 	s := tell(t)
 	all := s.providers(3)
+	s.finds(bob, 20)
 	s.finds(bob, 100)
 	s.finds(bob, 110, all[:2]...)
-	// These fail without saying anything false: a time-out, a page that leads on, and a key that is not a minute old.
+	// These fail without saying anything false: a time-out, and a page that leads on.
 	s.finds(bob, 120).Outcome = history.TimedOut
 	s.finds(bob, 130, all[:2]...).Cursor = 1
-	s.finds(bob, 20)
-	if l := s.breaks(Violations{Denied: 2}).Lookups; l.FalseNotFound != 1 || l.ShortPages != 1 || l.NotFound != 2 || l.Incomplete != 2 {
+	if l := s.breaks(Violations{Denied: 3}).Lookups; l.FalseNotFound != 2 || l.ShortPages != 1 || l.NotFound != 2 || l.Incomplete != 2 {
 		t.Errorf("got %+v", l)
 	}
 }

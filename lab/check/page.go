@@ -24,9 +24,11 @@ type page struct {
 	limit             int
 }
 
-func pageOf(n *network, l *lookup) page {
-	p := page{limit: l.limit()}
-	for _, r := range l.Records {
+func pageOf(n *network, l *lookup) page { return newPage(n, l.Records, l.limit()) }
+
+func newPage(n *network, records []history.Record, limit int) page {
+	p := page{limit: limit}
+	for _, r := range records {
 		owners := &p.attackers
 		if n.peer(r.Owner).honest {
 			owners = &p.honest
@@ -85,23 +87,28 @@ func allowance(liars int) int { return (5*liars + homeSize - 1) / homeSize }
 
 // liarsAround returns how many attackers there are among the homeSize closest members that could answer a call.
 func (n *network) liarsAround(point uint64, c history.Call) (liars int) {
-	var home []*peer
-	for reach := math.MaxUint64 / uint64(1+len(n.servers)); ; reach = reach<<1 | 1 {
-		home = slices.DeleteFunc(slices.Concat(around(n.servers, point, reach), around(n.liars, point, reach)), func(p *peer) bool {
-			return p.honest && !p.servingThroughout(c.Start, c.End) || !n.connected(c.Peer, p.ID, c.Start, c.End)
-		})
-		if len(home) >= homeSize || reach == math.MaxUint64 {
-			break
-		}
-	}
-	slices.SortFunc(home, func(a, b *peer) int { return cmp.Compare(a.Position^point, b.Position^point) })
-	home = home[:min(len(home), homeSize)]
+	home := n.home(point, func(p *peer) bool {
+		return (!p.honest || p.servingThroughout(c.Start, c.End)) && n.connected(c.Peer, p.ID, c.Start, c.End)
+	})
 	for _, p := range home {
 		if !p.honest {
 			liars++
 		}
 	}
 	return liars * homeSize / max(len(home), 1) // A small network has no whole home.
+}
+
+// home returns the homeSize members that are closest to point, of those that count.
+func (n *network) home(point uint64, counts func(*peer) bool) (home []*peer) {
+	for reach := math.MaxUint64 / uint64(1+len(n.servers)); ; reach = reach<<1 | 1 {
+		home = slices.Concat(around(n.servers, point, reach), around(n.liars, point, reach))
+		home = slices.DeleteFunc(home, func(p *peer) bool { return !counts(p) })
+		if len(home) >= homeSize || reach == math.MaxUint64 {
+			break
+		}
+	}
+	slices.SortFunc(home, func(a, b *peer) int { return cmp.Compare(a.Position^point, b.Position^point) })
+	return home[:min(len(home), homeSize)]
 }
 
 // firstAttacked returns when a lookup first returned an attacker's record for the key, or Forever. Only the

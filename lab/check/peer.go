@@ -15,6 +15,7 @@ type peer struct {
 	awake   []span // When it was up and not paused, with the clock that it began with.
 	serving []span // When it was awake and serving, at one address.
 	wipes   []wipe
+	returns []time.Duration   // When it was started again.
 	jumps   []*history.Change // Of its clock.
 }
 
@@ -30,6 +31,9 @@ func (p *peer) live(changes []*history.Change) {
 	for _, c := range changes {
 		switch c.Kind {
 		case history.Started:
+			if len(p.awake) > 0 {
+				p.returns = append(p.returns, c.At)
+			}
 			up, paused, serves = true, false, false
 			switch c.Disk {
 			case history.EmptyDisk:
@@ -52,6 +56,11 @@ func (p *peer) live(changes []*history.Change) {
 		awake := up && !paused && p.clockAt(c.At) == p.Clock
 		p.awake, p.serving = turn(p.awake, awake, c.At), turn(p.serving, awake && serves, c.At)
 	}
+}
+
+// justRestarted reports whether p had been started again in the minute before t.
+func (p *peer) justRestarted(t time.Duration) bool {
+	return slices.ContainsFunc(p.returns, func(at time.Duration) bool { return span{at, at + grace}.holds(t) })
 }
 
 // clockAt returns how far p's clock was ahead at t.

@@ -43,12 +43,16 @@ type Report struct {
 	// Stranded is the part of that in which the peer had had none since it started.
 	CutOff   Violations `json:"cut_off,omitzero"`
 	Stranded Violations `json:"stranded,omitzero"`
+	// OnlyLiars is the part of the other denials in which attackers answered, and no honest holder could.
+	OnlyLiars int `json:"only_liars,omitempty"`
 
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Evidence     []Example     `json:"evidence,omitempty"` // The first few violations of each rule.
 	Failures     []Example     `json:"failures,omitempty"` // The first few calls that failed in each way.
 	// WrongAnswers are the first few lookups that lacked an owner, and said that there were no more.
 	WrongAnswers []string `json:"wrong_answers,omitempty"`
+	// Wrong has every violation and every such lookup. It can be long, so it has a file of its own.
+	Wrong []history.Wrong `json:"-"`
 
 	Faults   []Fault `json:"faults,omitempty"`
 	Timeline []Slice `json:"timeline,omitempty"`
@@ -59,12 +63,18 @@ type Figures struct {
 	Lookups   Lookups `json:"lookups"`   // For live keys, less the targets.
 	Calm      Lookups `json:"calm"`      // The part of Lookups that began well clear of any event.
 	Newcomers Lookups `json:"newcomers"` // The part of Lookups made by peers that had just started.
-	Light     Lookups `json:"light"`     // The part of Lookups made by light clients.
+	Light     Lookups `json:"light"`     // The part of Lookups made by light clients that asked the members.
+	Gateway   Lookups `json:"gateway"`   // The part made by those that asked a public gateway.
+	Marooned  Lookups `json:"marooned"`  // The part made by nodes that had been started with no link.
+	Restarted Lookups `json:"restarted"` // The part made by other nodes within a minute of a restart.
+	Others    Lookups `json:"others"`    // The part that is in none of those four.
 	Pointers  Lookups `json:"pointers"`  // The part of Lookups that was for pointers.
 	Targets   Lookups `json:"targets"`   // For live keys that an attack or an event singled out.
 	Absent    Lookups `json:"absent"`    // For keys that were not live.
 	Online    Online  `json:"online"`    // Those of all classes that asked who is online.
 	Watches   Watches `json:"watches"`
+
+	Unconfirmed Unconfirmed `json:"unconfirmed"`
 
 	Publishes       Publishes `json:"publishes"`
 	TargetPublishes Publishes `json:"target_publishes"`
@@ -100,7 +110,8 @@ type Calls struct {
 	P50         Millis  `json:"p50_ms"`
 	P99         Millis  `json:"p99_ms"`
 	P999        Millis  `json:"p999_ms"`
-	Longest     Millis  `json:"longest_ms"` // That any call took to end, however it ended.
+	Longest     Millis  `json:"longest_ms"`   // That any call took to end, however it ended.
+	EndedP99    Millis  `json:"ended_p99_ms"` // The same for 99% of them.
 	PacketsEach float64 `json:"packets_each"`
 	BytesEach   float64 `json:"bytes_each"`
 	// Waits is the distribution in more detail. It stops where the failures begin.
@@ -111,6 +122,12 @@ type Calls struct {
 type Lookups struct {
 	Calls
 	Success float64 `json:"success"`
+	// Within5s is the share that succeeded within 5 s. ShownWithin5s adds those that timed out as early, with the
+	// same owners as unconfirmed records.
+	Within5s      float64 `json:"within_5s"`
+	ShownWithin5s float64 `json:"shown_within_5s"`
+	// Unconfirmed is the part of TimedOut that came with records.
+	Unconfirmed int `json:"unconfirmed"`
 	// EvenSuccess gives each key the same weight however often it was asked for, so that popular keys hide nothing.
 	EvenSuccess float64 `json:"even_success"`
 	// HonestFirst is the share whose answer begins with an honest owner's record, which is the one that a program tries first.
@@ -127,7 +144,7 @@ type Lookups struct {
 	Buried     int `json:"buried"`
 	Wrong      int `json:"wrong"`
 	Broken     int `json:"broken"`
-	// Those of them that were wrong answers, since they lacked an owner who had been live for a minute, and
+	// Those of them that were wrong answers, since they lacked an owner who was live, and
 	// said that there were no more: by not-found, or by a page that was not full and had no cursor.
 	FalseNotFound int `json:"false_not_found"`
 	ShortPages    int `json:"short_pages"`
@@ -151,7 +168,9 @@ type Apart struct {
 	StaleExcused   int `json:"stale_excused"`
 	EarlyPublishes int `json:"early_publishes"` // Made before the measured time.
 	EarlyUnsaved   int `json:"early_unsaved"`
-	// These count the answers that would be denied, but that no honest copy was left, or a partition hid the record.
+	// These count the answers that would be denied, but that no honest copy was left, a partition hid the record,
+	// or it was under a minute old and its key was hot.
+	DeniedCached          int `json:"denied_cached"`
 	DeniedNoCopy          int `json:"denied_no_copy"`
 	DeniedBeyondPartition int `json:"denied_beyond_partition"`
 	// UnsavedLookups is the part of Absent that was for keys whose publishes had all failed.
@@ -234,6 +253,8 @@ type Slice struct {
 	Lookups   Tally   `json:"lookups"`
 	Targets   Tally   `json:"targets,omitzero"`
 	Publishes Tally   `json:"publishes,omitzero"`
+	// Unconfirmed is the part of the failed Lookups that came with records.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
 }
 
 // A Tally counts calls, and those of them that failed.
@@ -302,9 +323,15 @@ func (r *Report) listViolations(keys []*key) {
 		// Those that the lack of a path explains have examples of their own, so as not to crowd out the rest.
 		*r.Violations.of(f.rule)++
 		nth := *r.Violations.of(f.rule) - *r.CutOff.of(f.rule)
-		if f.lastCopyCutOff || f.comesFrom(func(c history.Call) bool { return c.CutOff }) {
+		switch {
+		case f.lastCopyCutOff || f.comesFrom(func(c history.Call) bool { return c.CutOff }):
 			*r.CutOff.of(f.rule)++
 			nth, f.what = *r.CutOff.of(f.rule), f.what+"; the reader or the owner had no path to an honest peer"
+		case f.onlyLiars:
+			r.OnlyLiars++
+			nth, f.what = r.OnlyLiars, f.what+"; attackers answered, and no honest holder could"
+		case f.rule == denied:
+			nth -= r.OnlyLiars
 		}
 		if f.comesFrom(func(c history.Call) bool { return c.Stranded }) {
 			*r.Stranded.of(f.rule)++

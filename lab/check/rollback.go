@@ -24,9 +24,13 @@ type showing struct {
 func (k *key) judgeRollbacks(n *network) {
 	var all []showing
 	for i := range k.lookups {
-		if l := &k.lookups[i]; len(l.Records)+len(l.Dead) > 0 {
+		if l := &k.lookups[i]; len(l.Records)+len(l.Unconfirmed)+len(l.Dead) > 0 {
 			dead := slices.DeleteFunc(slices.Clone(l.Dead), func(r history.Record) bool { return r.Forged || !n.peer(r.Owner).honest })
-			all = append(all, showing{&l.Call, l.Records, dead, l, n.returned(l.Call)})
+			records := l.Records
+			if len(l.Unconfirmed) > 0 {
+				records = slices.Concat(records, l.Unconfirmed)
+			}
+			all = append(all, showing{&l.Call, records, dead, l, n.returned(l.Call)})
 		}
 	}
 	for _, p := range k.publishes {

@@ -27,10 +27,12 @@ func TestForged(t *testing.T) {
 			s.finds(bob, 20, seq(1)).Records[0].Forged = true
 		},
 		"the bytes are not those that were published": func(s *story) {
+			s.aboutMisses = true
 			s.saved(10, seq(1))
 			s.finds(bob, 20, seq(1)).Records[0].Digest++
 		},
 		"a forged number makes no rollback of the true one": func(s *story) {
+			s.aboutMisses = true
 			s.saved(10, seq(1))
 			s.finds(bob, 20, seq(9)).Records[0].Forged = true
 			s.finds(bob, 30, seq(1))

@@ -78,19 +78,40 @@ func (m *member) ask(ctx context.Context, step plan.Step, cursor string, a *call
 			a.First = m.f.now()
 		}
 	}}
+	query.Explain, query.Passive, query.Enough = true, true, m.f.Scenario.Load.Enough
 	var found api.Answer
 	if peer, ok := m.f.AddressOf(step.Key); ok {
 		found, err = m.api.FindPeer(ctx, m.f.keys[peer], query)
 	} else {
 		found, err = m.api.Find(ctx, key, query)
 	}
+	asks := m.account(step, found.Steps, err)
 	a.Cost = costOf(found.Cost)
+	if m.f.samples(step) {
+		a.Asks = asks
+	}
 	for _, r := range found.Records {
 		if a.Records = append(a.Records, r.Signed); query.Online {
 			a.Presences, a.Answered = append(a.Presences, history.Presence(r.Online)), m.f.now()
 		}
 	}
+	noteUnconfirmed(a, err)
 	return found.Next, err
+}
+
+// noteUnconfirmed adds to a what a lookup that ended with err has handed over, and why it did not settle.
+func noteUnconfirmed(a *calls.Answer, err error) {
+	if err == nil {
+		return
+	}
+	problem := api.ProblemOf(err)
+	a.Reason = string(problem.Reason)
+	for _, r := range problem.Unconfirmed {
+		a.Unconfirmed = append(a.Unconfirmed, r.Signed)
+		if r.Value != nil {
+			a.Value = *r.Value
+		}
+	}
 }
 
 func (m *member) publish(ctx context.Context, step plan.Step, key lanternway.Key, a *calls.Answer) (err error) {

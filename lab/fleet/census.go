@@ -146,7 +146,7 @@ func (f *fleet) watch(from, to plan.PeerID) {
 
 // sample writes down a node's memory and, for an even share of those that serve, its routing table.
 func (f *fleet) sample(m *member, l *life) {
-	if private, err := process.PrivateBytes(l.PID()); err == nil {
+	if private, err := process.PrivateBytes(l.Pid); err == nil {
 		f.book.Write(history.Line{Memory: &history.Memory{Peer: m.id, PrivateBytes: private}})
 	}
 	if !l.serving.Load() || int(m.id)%(1+f.Scenario.Honest()/sampledTables) != 0 {

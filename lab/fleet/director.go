@@ -4,17 +4,13 @@ package fleet
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
 	"github.com/lanternway/lanternway/lab/calls"
@@ -33,8 +29,6 @@ type director struct {
 	// rebinds counts, for any peer of any machine, how often its address has changed.
 	rebinds map[plan.PeerID]int
 	gang    *attack.Gang
-	// sizes has the network's size at each start on this machine that is told it.
-	sizes map[plan.Step]int
 
 	followMu  sync.Mutex
 	followUps calls.FollowUps
@@ -48,12 +42,6 @@ func (f *fleet) direct() {
 			if s.Peer == plan.Nobody || s.Do == plan.Rebind || f.ours(s.Peer) {
 				f.steps = append(f.steps, s)
 			}
-		}
-	}
-	f.sizes = map[plan.Step]int{}
-	for start, members := range f.Counts {
-		if membership.ShapeFor(float64(members)).ZoneBits > 0 && f.ours(start.Peer) {
-			f.sizes[start] = members
 		}
 	}
 	f.openLibraries()
@@ -104,7 +92,7 @@ func (f *fleet) over() bool {
 
 // keepTime does what is due every second.
 func (f *fleet) keepTime() {
-	for f.sleepUntil(f.now()+time.Second) && f.must(f.book.Sync(f.now())) {
+	for f.sleepUntil(f.now()+time.Second) && f.must(errors.Join(f.book.Sync(f.now()), f.accounts.Sync())) {
 		f.gang.Confer()
 		total := f.Scenario.Setup + f.Until
 		f.Progress(min(max(f.Scenario.Setup+f.now(), 0), total), total)
@@ -162,18 +150,6 @@ func (f *fleet) bootstrap(start plan.Step) (contacts []wire.Contact) {
 		contacts = append(contacts, c)
 	}
 	return contacts
-}
-
-// networkFileFor returns the network file for a Start step. Nodes are not told the network's size, which is the harder
-// way to join. Among several zones they all are, as by a link, since they could not list a silent bootstrap peer.
-func (f *fleet) networkFileFor(start plan.Step) string {
-	members, told := f.sizes[start]
-	if !told {
-		return f.networkFile()
-	}
-	path := filepath.Join(f.Data, fmt.Sprintf("link-%d.toml", start.Peer))
-	f.must(files.Network{Rules: f.rules, Members: members}.Write(path))
-	return path
 }
 
 // followUp asks again for what was missed, each time from another of this machine's peers.

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ import (
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
 	"github.com/lanternway/lanternway/lab/storm"
+	"github.com/lanternway/lanternway/lab/trace"
 )
 
 // Options say where a scenario is run.
@@ -62,6 +64,8 @@ type Options struct {
 	Tail time.Duration
 	// StandIn lets a machine take the place of one that was lost with its disk, even once the run is over.
 	StandIn bool
+	// ExplainGap is the least time between two lookups that the history has every request of, or zero for none.
+	ExplainGap time.Duration
 
 	Progress func(done, total time.Duration)
 }
@@ -125,11 +129,16 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.book.Close(), log.Close()) }()
+	f.accounts, err = trace.OpenAccounts(o.Data, f.book.Resumed)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.accounts.Close()) }()
 
 	// The first thing that goes wrong ends the run, as an interruption does.
 	f.ctx, f.fail = context.WithCancelCause(ctx)
 	f.direct()
-	return cmp.Or(f.writeHistory(), f.ending())
+	return cmp.Or(f.writeHistory(), trace.BundleLogs(f.nodesFolder(), o.Out), f.ending())
 }
 
 // A fleet is one machine's part of a run.
@@ -146,11 +155,12 @@ type fleet struct {
 	// byHand are the events that were left out of the plan, for someone to do to the machines.
 	byHand []scenario.Event
 
-	wall *firewall.Firewall
-	book *logbook.Book
-	log  *slog.Logger
-	ctx  context.Context
-	fail context.CancelCauseFunc
+	wall     *firewall.Firewall
+	book     *logbook.Book
+	accounts *trace.Accounts
+	log      *slog.Logger
+	ctx      context.Context
+	fail     context.CancelCauseFunc
 	// work counts every goroutine that must end before the history is written.
 	work sync.WaitGroup
 
@@ -158,6 +168,8 @@ type fleet struct {
 	tally  tally
 	storms *storm.Watch
 	gauge  process.Gauge
+	// explained numbers the last stretch of ExplainGap from which a lookup was sampled.
+	explained atomic.Int64
 }
 
 // lag allows for the driver's reading an answer late, and for the machines' clocks to differ.
@@ -173,7 +185,7 @@ func Mint(ctx context.Context, s *scenario.Scenario, progress func(found, wanted
 }
 
 func newFleet(s *scenario.Scenario, o Options) (f *fleet, err error) {
-	s.Start = scenario.Grown
+	s.Start, s.Link.Planned = scenario.Grown, true
 	f = &fleet{Options: o, members: map[plan.PeerID]*member{}}
 	if len(o.Hosts) > 0 {
 		f.byHand = slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return !e.ByHand })

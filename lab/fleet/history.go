@@ -56,6 +56,9 @@ func (f *fleet) writePlan(out *history.Writer) check.Roll {
 	if f.Tail < FullTail {
 		out.Write(history.Line{Note: fmt.Sprintf("The nodes were stopped %v after the measured time, so a late loss may have gone unseen.", f.Tail)})
 	}
+	if note := f.MaroonedNote(); note != "" {
+		out.Write(history.Line{Note: note})
+	}
 	var first []history.Peer
 	turn := 0
 	for line := range f.Lines() {

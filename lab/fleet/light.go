@@ -18,7 +18,7 @@ func (m *member) changeLight(step plan.Step) {
 		m.note(history.Change{Kind: history.Stopped})
 		return
 	}
-	m.link = m.f.bootstrap(step)
+	m.link = m.f.givenAt(step).Network
 	m.f.record(history.Line{Change: &history.Change{Peer: m.id, At: step.At, Kind: history.Started}})
 }
 
@@ -26,18 +26,7 @@ func (m *member) changeLight(step plan.Step) {
 // with a socket behind the firewall and a folder of its own.
 func (m *member) askAsLightClient(step plan.Step, answer *calls.Answer) error {
 	f := m.f
-	network, err := lanternway.LoadNetwork(f.networkFile())
-	if !f.must(err) {
-		return err
-	}
-	network.Members = f.firstMembers()
-	for _, c := range m.link {
-		peer := lanternway.Contact{Key: c.Key, Host: c.Addr.Addr().String(), Port: c.Addr.Port()}
-		network.Peers = append(network.Peers, peer)
-	}
-	client, err := lanternway.OpenLight(lanternway.LightConfig{
-		Dir: string(m.disk), Network: network, Listen: f.contact(m.id).Addr.String(), ClockOffset: f.Peers[m.id].Clock,
-	})
+	client, err := m.openLight()
 	if !f.must(err) {
 		return err
 	}
@@ -53,12 +42,21 @@ func (m *member) askAsLightClient(step plan.Step, answer *calls.Answer) error {
 	return err
 }
 
-// firstMembers counts the first peers that strangers can reach.
-func (f *fleet) firstMembers() (n int) {
-	for _, p := range f.Peers {
-		if p.First && !p.NAT {
-			n++
-		}
+func (m *member) openLight() (*lanternway.LightClient, error) {
+	f := m.f
+	link, err := m.link.Link()
+	if err != nil {
+		return nil, err
 	}
-	return n
+	cfg := lanternway.LightConfig{
+		Dir: string(m.disk), Listen: f.contact(m.id).Addr.String(), ClockOffset: f.Peers[m.id].Clock,
+	}
+	cfg.Network, err = lanternway.LoadNetwork(link)
+	if err != nil {
+		return nil, err
+	}
+	if f.Peers[m.id].Visitor {
+		cfg.Via = []string{"http://" + f.layout.Gateway(f.Asked(m.id)).String()}
+	}
+	return lanternway.OpenLight(cfg)
 }

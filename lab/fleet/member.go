@@ -14,7 +14,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/api"
-	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/fleet/layout"
 	"github.com/lanternway/lanternway/lab/fleet/process"
 	"github.com/lanternway/lanternway/lab/history"
@@ -38,8 +37,8 @@ type member struct {
 	// life is nil while no process answers.
 	life atomic.Pointer[life]
 
-	// link has the peers that the member was given, if it is a light client.
-	link []wire.Contact
+	// link is what the member was given, if it is a light client.
+	link files.Network
 	// library is nil unless the plan gives the member a batch.
 	library *library
 
@@ -96,8 +95,8 @@ func (m *member) intend(step plan.Step) {
 func (m *member) change(step plan.Step) func() {
 	switch step.Do {
 	case plan.Start:
-		boot, contacts := m.f.Boot(step), m.f.bootstrap(step)
-		return func() { m.start(boot, m.f.networkFileFor(step), contacts) }
+		boot, given := m.f.Boot(step), m.f.givenAt(step)
+		return func() { m.start(boot, given) }
 	case plan.Pause:
 		return m.pause
 	case plan.Resume:
@@ -109,15 +108,23 @@ func (m *member) change(step plan.Step) func() {
 }
 
 // start returns once the node's API answers.
-func (m *member) start(boot plan.Boot, networkFile string, contacts []wire.Contact) {
+func (m *member) start(boot plan.Boot, given given) {
 	f, self := m.f, m.f.contact(m.id)
 	id := files.Identity{Network: f.rules.ID(), Secret: f.Secret(m.id), Position: self.Position}
 	if f.ctx.Err() != nil || !f.must(cmp.Or(m.swapDisk(boot.Disk),
 		files.MakeFolder(string(m.disk)), id.Write(filepath.Join(string(m.disk), files.IdentityName)))) {
 		return
 	}
+	founds := boot.Disk == "" && len(given.Peers) == 0 && f.Peers[m.id].First
+	if founds && !f.must(os.WriteFile(filepath.Join(string(m.disk), files.FoundingName), nil, 0o600)) {
+		return
+	}
+	joining, err := given.arguments(f.networkFile())
+	if !f.must(err) {
+		return
+	}
 	args := []string{
-		"node", "--data", string(m.disk), "--network", networkFile, "--listen", self.Addr.String(),
+		"node", "--data", string(m.disk), "--listen", self.Addr.String(),
 		"--api", layout.API(m.id).String(), "--clock-offset=" + f.Peers[m.id].Clock.String(), "--mdns=false", "--port-mapping=off",
 	}
 	if limit := f.Scenario.Network.UploadCap; limit > 0 {
@@ -126,11 +133,11 @@ func (m *member) start(boot plan.Boot, networkFile string, contacts []wire.Conta
 	if m.library != nil {
 		args = append(args, "--receipts", m.receiptsFile())
 	}
-	for _, c := range contacts {
-		args = append(args, "--bootstrap", files.Contact{Key: c.Key, Host: c.Addr.Addr().String(), Port: c.Addr.Port()}.String())
+	if f.Peers[m.id].Gateway { // All of a machine's visitors come from one address.
+		args = append(args, "--gateway", f.layout.Gateway(m.id).String(), "--gateway-rate", "0")
 	}
 	m.note(history.Change{Kind: history.Started, Disk: boot.Disk, DiskAsOf: boot.DiskAsOf})
-	p, err := process.Start(m.logFile(), f.Node, args...)
+	p, err := process.Start(m.logFile(), f.Node, append(args, joining...)...)
 	if !f.must(err) {
 		return
 	}

@@ -46,4 +46,5 @@ func notePointer(a *calls.Answer, shown api.Pointer, err error) {
 	if err == nil {
 		a.Records, a.Value, a.Receipts = [][]byte{shown.Signed}, shown.Value, receiptsOf(shown.Receipts)
 	}
+	noteUnconfirmed(a, err)
 }

@@ -69,12 +69,12 @@ func (f *fleet) restart() *sync.WaitGroup {
 		if !m.up {
 			continue
 		}
-		networkFile, contacts := f.networkFileFor(m.boot), f.bootstrap(m.boot)
+		given := f.givenAt(m.boot)
 		restarted.Add(1)
 		m.then(func() {
 			defer restarted.Done()
 			if f.now() < f.Until+f.Tail {
-				m.start(plan.Boot{}, networkFile, contacts)
+				m.start(plan.Boot{}, given)
 			}
 		})
 		if m.paused {

@@ -52,6 +52,7 @@ func (m *member) pages(ctx context.Context, id plan.KeyID) iter.Seq[calls.Answer
 			for _, r := range page.Records {
 				answer.Records = append(answer.Records, r.Signed)
 			}
+			noteUnconfirmed(&answer, err)
 			if err == nil && len(page.Records) == 0 {
 				answer.Outcome = history.NotFound
 			}

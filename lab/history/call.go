@@ -47,6 +47,8 @@ type Lookup struct {
 	Newcomer bool `json:"newcomer,omitempty"`  // The peer was started for this lookup.
 	Watch    bool `json:"watch,omitempty"`     // The peer made it for a watch.
 	Light    bool `json:"light,omitempty"`     // The peer is a light client, started for this lookup.
+	// Gateway is the peer whose public gateway such a client asked in place of the members, if any.
+	Gateway *PeerID `json:"gateway,omitempty"`
 
 	// A follow-up walks the cursor, and has a line for each page. Page counts them from 0, Began is the Start of
 	// page 0 on the later ones, and More says that the driver went on to another.
@@ -60,16 +62,40 @@ type Lookup struct {
 	// First is when the first verified record arrived. Left out, it is End.
 	First   time.Duration `json:"first,omitempty"`
 	Records []Record      `json:"records,omitempty"`
+	// Unconfirmed are the records that came with a time-out, and Reason is why the node could not settle the lookup.
+	Unconfirmed []Record `json:"unconfirmed,omitempty"`
+	Reason      string   `json:"reason,omitempty"`
 	// Dead are the withdrawals and the expired versions that the node verified. Only the simulator can tell.
 	Dead []Record `json:"dead,omitempty"`
-	// Held says of a key that was not found that an honest peer had a record of it. Only the simulator can tell.
+	// Held says of a key that was not found that an honest peer had a live record of it. Only the simulator can tell.
 	Held bool `json:"held,omitempty"`
+	// Holders are those peers, some of which may be paused.
+	Holders []PeerID `json:"holders,omitempty"`
 
 	// Online says that it asked who is online. Answered is when an owner on the page was first known to be, and
 	// CheckCost the part of Cost that finding out took. A real run knows neither, and gives End and nothing.
 	Online    bool          `json:"online,omitempty"`
 	Answered  time.Duration `json:"answered,omitempty"`
 	CheckCost Cost          `json:"check_cost,omitzero"`
+
+	// Asks are the peers whom it asked, in order. Only a sample of a real run's lookups has them.
+	Asks []Ask `json:"asks,omitempty"`
+}
+
+// An Ask is a lookup's first request to one peer.
+type Ask struct {
+	Peer PeerID `json:"peer"`
+	// Path and By are as the node gives them: the path that the request was on, and the step whose reply named the peer.
+	Path int `json:"path,omitempty"`
+	By   int `json:"by,omitempty"`
+	// Named is how many members its reply listed.
+	Named int `json:"named,omitempty"`
+	// At is how long after the lookup began it was sent, and Took how long the reply took, if one came.
+	At   time.Duration `json:"at,omitempty"`
+	Took time.Duration `json:"took,omitempty"`
+	// Wire is the round trip that the run gives the two peers.
+	Wire    time.Duration `json:"wire"`
+	Outcome string        `json:"outcome"`
 }
 
 // A Publish saves a new record, an update or a withdrawal. The calling peer is the owner.

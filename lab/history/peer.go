@@ -18,6 +18,8 @@ type Peer struct {
 	NAT      bool          `json:"nat,omitempty"`     // It is behind a NAT that admits only replies.
 	Clock    time.Duration `json:"clock,omitempty"`   // Its clock reads the true time plus this, until it is set.
 	Settled  bool          `json:"settled,omitempty"` // It has been up since long before the run, and serving unless NAT.
+	// Marooned says that it was once started with no link, since it could reach none of its honest contacts.
+	Marooned bool `json:"marooned,omitempty"`
 }
 
 // A Change is something that happened to an honest peer. Changes to one peer at one moment apply in the order written.

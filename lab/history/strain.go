@@ -24,6 +24,11 @@ type Use struct {
 	All   int64 `json:"all"`
 	// Stolen is the part of all processor time in which a virtual machine had work, but its host ran something else.
 	Stolen int64 `json:"stolen,omitempty"`
+	// Kernel is the part of All in system calls, and Interrupts that in interrupts, which are nearly all for packets.
+	Kernel     int64 `json:"kernel,omitempty"`
+	Interrupts int64 `json:"interrupts,omitempty"`
+	// Disk is no part of All. It is the time in which a core was idle while something waited for the disk.
+	Disk int64 `json:"disk,omitempty"`
 }
 
 // Delays says how well the firewall of a real run kept the packets' delays.

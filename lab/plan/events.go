@@ -98,13 +98,38 @@ func (w *writer) surge(e *Event, index int, dice *rand.Rand) {
 		}
 		return e.LookupsPerSecond
 	}
+	gateway := Nobody
+	if e.GatewayShare > 0 {
+		gateway = w.openGateway(dice)
+	}
 	w.poisson(w.now, dice, perSecond, func() {
-		if w.now < e.Until {
+		x := 1.0
+		if e.LightShare+e.GatewayShare > 0 {
+			x = dice.Float64()
+		}
+		switch {
+		case w.now >= e.Until:
+		case x < e.LightShare:
+			w.askAsLightClient(dice, skew, Nobody)
+		case x < e.LightShare+e.GatewayShare:
+			w.askAsLightClient(dice, skew, gateway)
+		default:
 			lookup := w.pickLookup(dice, skew)
 			lookup.Index = int32(index)
 			w.ask(dice, lookup)
 		}
 	})
+}
+
+// openGateway makes a public gateway of a first peer that serves, and keeps it up from now on.
+func (w *writer) openGateway(dice *rand.Rand) PeerID {
+	serves := func(id PeerID) bool { return w.ready(id) && w.Peers[id].First && !w.Peers[id].NAT }
+	peer, ok := w.up.draw(dice.IntN, serves)
+	if !ok {
+		return Nobody
+	}
+	w.Peers[peer].Gateway, w.lives[peer].stays = true, true
+	return peer
 }
 
 // batch gives an owner new keys to publish, and has it withdraw them all if it is up when the event ends.

@@ -35,6 +35,7 @@ func (p *Plan) Lines() iter.Seq[history.Line] {
 				ID: PeerID(id), Position: uint64(peer.Position), Attacker: !peer.Honest(), NAT: peer.NAT,
 				Spammer: !peer.Honest() && p.Attacks[peer.Attack].Kind == scenario.Spam,
 				Clock:   peer.Clock, Settled: peer.First && p.Scenario.Start == scenario.Settled,
+				Marooned: peer.Marooned,
 			}}) {
 				return
 			}

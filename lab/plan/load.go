@@ -17,7 +17,9 @@ func (w *writer) scheduleLoad() {
 		w.ask(dice, w.pickLookup(dice, skew))
 	})
 	each("newcomers", l.LookupsPerSecond*l.NewcomerShare, w.askAsNewcomer)
-	each("light clients", l.LookupsPerSecond*l.LightShare, w.askAsLightClient)
+	each("light clients", l.LookupsPerSecond*l.LightShare, func(dice *rand.Rand, skew *zipf) {
+		w.askAsLightClient(dice, skew, Nobody)
+	})
 	each("publishes", l.PublishesPerSecond, w.publishNew)
 	each("updates", l.UpdatesPerSecond, w.update)
 	each("withdrawals", l.WithdrawalsPerSecond, w.withdraw)
@@ -48,10 +50,17 @@ func (w *writer) askAsNewcomer(dice *rand.Rand, skew *zipf) {
 const lightLife = 12 * time.Second
 
 // askAsLightClient starts a light client behind a NAT, which makes one lookup at once and then ends.
-func (w *writer) askAsLightClient(dice *rand.Rand, skew *zipf) {
+// It asks the members, unless it is given a gateway.
+func (w *writer) askAsLightClient(dice *rand.Rand, skew *zipf, gateway PeerID) {
 	peer := w.newHonestPeer(true)
 	w.Peers[peer].Light = true
-	w.write(w.boot(peer, Boot{Contacts: w.contacts(dice, peer, w.up.members, w.sybils)}))
+	contacts := []PeerID{gateway}
+	if gateway == Nobody {
+		contacts = w.contacts(dice, peer, w.up.members, w.sybils)
+	} else {
+		w.Peers[peer].Visitor, w.gateways[peer] = true, gateway
+	}
+	w.write(w.boot(peer, Boot{Contacts: contacts}))
 	lookup := w.pickLookup(dice, skew)
 	lookup.Peer = peer
 	w.write(lookup)

@@ -37,7 +37,7 @@ type roster struct {
 
 type life struct {
 	started, stopped time.Duration
-	// stays marks the owner of an eclipse target.
+	// stays marks the owner of an eclipse target, or a gateway.
 	stays bool
 }
 

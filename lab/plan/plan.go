@@ -50,6 +50,8 @@ type Plan struct {
 	// usedLater says, by KeyID, whether anything after the setup may name a key.
 	usedLater []bool
 	boots     []Boot
+	// gateways has the gateway that each visitor asks.
+	gateways map[PeerID]PeerID
 	// puzzleKiB is 0 if the network has no puzzle.
 	puzzleKiB uint32
 	// minted says which Candidate each eclipse ID has, if there is a puzzle.
@@ -79,6 +81,12 @@ type Peer struct {
 	NAT bool
 	// Light says that it is a light client, which has done no work.
 	Light bool
+	// Visitor says that it is a light client that asks only a public gateway, which is its one contact.
+	Visitor bool
+	// Gateway says that its node is a public gateway too.
+	Gateway bool
+	// Marooned says that it was once started with no link, since it could reach none of its honest contacts.
+	Marooned bool
 	// First says that the peer is up by time 0.
 	First bool
 }
@@ -173,10 +181,20 @@ type Boot struct {
 	DiskAsOf time.Duration
 	// Contacts are its bootstrap peers: 8 serving ones, if there are as many.
 	Contacts []PeerID
+	// Invitation is nil unless the scenario's links are planned.
+	Invitation *Invitation
 }
 
 // Boot returns what the peer of a Start step has.
 func (p *Plan) Boot(start Step) Boot { return p.boots[start.Index] }
+
+// Asked returns the peer whose node looks up for a reader: a visitor's gateway, or else the reader itself.
+func (p *Plan) Asked(reader PeerID) PeerID {
+	if p.Peers[reader].Visitor {
+		return p.gateways[reader]
+	}
+	return reader
+}
 
 // Honest reports whether an ID is that of an honest peer, and not an attacker's or a stranger's.
 func (p *Plan) Honest(id PeerID) bool { return id >= 0 && p.Peers[id].Honest() }
@@ -192,7 +210,7 @@ func (p *Plan) Patience(step Step) time.Duration {
 // New makes the plan for a scenario. A driver that cannot start settled sets
 // s.Start to scenario.Grown first. That changes nothing but Setup.
 func New(s *scenario.Scenario) *Plan {
-	p := &Plan{Scenario: s, From: s.Warmup, Until: s.Warmup + s.Duration}
+	p := &Plan{Scenario: s, From: s.Warmup, Until: s.Warmup + s.Duration, gateways: map[PeerID]PeerID{}}
 	w := newWriter(p)
 	w.castFirstPeers()
 	p.Links = linksOf(s, p.Attacks)
@@ -208,6 +226,9 @@ func New(s *scenario.Scenario) *Plan {
 	w.noteUsedKeys()
 	if s.Start == scenario.Grown {
 		w.joinFirstPeers()
+	}
+	if s.Link.Planned {
+		w.invite()
 	}
 	if p.Spare = Nobody; slices.ContainsFunc(p.Events, func(e Event) bool { return e.Do == scenario.KillHolders }) {
 		p.Spare = w.newHonestPeer(true)

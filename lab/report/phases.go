@@ -31,6 +31,14 @@ func (v *view) tabulatePhases() {
 	}) {
 		p := v.Phases[name]
 		calls.add(fmt.Sprintf("%s, %s/s", name, amount(p.LookupsPerSecond)), p.Lookups.Calls, p.Lookups.Success)
+		if p.Others.Count != p.Lookups.Count {
+			for _, c := range []class[check.Lookups]{
+				{"light", p.Light}, {"gateway", p.Gateway}, {"marooned", p.Marooned},
+				{"restarted", p.Restarted}, {"others", p.Others},
+			} {
+				calls.add("- "+c.name, c.calls.Calls, c.calls.Success)
+			}
+		}
 		calls.add("- targets", p.Targets.Calls, p.Targets.Success)
 		calls.add("- publishes", p.Publishes.Calls, p.Publishes.Saved)
 		addMachines(name, &p.Figures)

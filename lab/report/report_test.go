@@ -19,7 +19,7 @@ func badNight() *check.Report {
 		Scenario: "bad <night>", Mode: "sim", Nodes: 600, Seed: 16, Replay: "lanternway-lab sim bad-night.toml",
 		Notes: []string{"stand-in cryptography", "started settled"},
 		Figures: check.Figures{
-			Lookups:    check.Lookups{Calls: lookups, Success: success, EvenSuccess: 0.98, HonestFirst: 0.97, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
+			Lookups:    check.Lookups{Calls: lookups, Success: success, Within5s: 0.96, ShownWithin5s: 0.985, EvenSuccess: 0.98, HonestFirst: 0.97, TimedOut: 340, Wrong: 1, FirstP50: 200, FirstP99: 650},
 			Violations: check.Violations{Stale: 1},
 			Traffic:    map[string]check.Rate{"table": {Packets: 1, Bytes: 300}, "lookup": {Packets: 9, Bytes: 4100}},
 
@@ -40,6 +40,7 @@ func TestSummary(t *testing.T) {
             count  success     p50    p99  p99.9  packets   bytes
   lookups  34,000  98.999%  480 ms  never  never       92  41,000
 
+  Within 5 s    96.000% succeeded, and 98.500% were shown, settled or unconfirmed
   First record  p50 200 ms, p99 650 ms
   Even success  98.000% with every key weighed alike
   Honest first  97.000% of answers begin with an honest owner's record

@@ -73,6 +73,7 @@ func (v *view) tabulate() {
 	table := newCallTable("")
 	classes := []class[check.Lookups]{
 		{"lookups", v.Lookups}, {"newcomers", v.Newcomers}, {"light", v.Light}, {"pointers", v.Pointers},
+		{"gateway", v.Gateway}, {"marooned", v.Marooned}, {"restarted", v.Restarted},
 		{"targets", v.Targets}, {"absent", v.Absent},
 	}
 	if v.Calm.Count != v.Lookups.Count {
@@ -101,6 +102,8 @@ func (v *view) tabulate() {
 	v.Tables = append(v.Tables, table)
 
 	if v.Lookups.Count > 0 {
+		v.state("Within 5 s", fmt.Sprintf("%s succeeded, and %s were shown, settled or unconfirmed",
+			percent(v.Lookups.Within5s), percent(v.Lookups.ShownWithin5s)))
 		v.state("First record", fmt.Sprintf("p50 %s, p99 %s", wait(v.Lookups.FirstP50), wait(v.Lookups.FirstP99)))
 		v.state("Even success", percent(v.Lookups.EvenSuccess)+" with every key weighed alike")
 		v.state("Honest first", percent(v.Lookups.HonestFirst)+" of answers begin with an honest owner's record")
@@ -109,6 +112,7 @@ func (v *view) tabulate() {
 		v.state("Stricter pages", percent(l.Undisplaced)+" if no early provider may be displaced",
 			percent(l.Unpadded)+" if no lying minority may pad a page")
 	}
+	v.describeUnconfirmed()
 	if o := v.Online; o.Count > 0 {
 		v.state("First online", fmt.Sprintf("p50 %s, p99 %s", wait(o.AnsweredP50), wait(o.AnsweredP99)),
 			fmt.Sprintf("checking adds %s packets and %s bytes", amount(o.CheckPacketsEach), amount(o.CheckBytesEach)))
@@ -130,7 +134,22 @@ func (v *view) tabulate() {
 		tally{v.Apart.StaleExcused, "stale but excused"}, tally{v.Apart.EarlyUnsaved, "early publishes not saved"},
 		tally{v.Apart.DeniedNoCopy, "denied with no honest copy left"},
 		tally{v.Apart.DeniedBeyondPartition, "denied beyond a partition"},
+		tally{v.Apart.DeniedCached, "denied by a hot key's caches in the first minute"},
 	))
+}
+
+func (v *view) describeUnconfirmed() {
+	u := v.Unconfirmed
+	if u.Keys > 0 {
+		v.state("Unconfirmed", fmt.Sprintf("%s answers, for %s of %s keys", count(u.Count), count(u.Keys), count(u.KeysRead)),
+			fmt.Sprintf("a key stayed so for %.0f s at p50, %.0f s at p99 and %.0f s at most; %s were not seen to settle",
+				u.P50, u.P99, u.Longest, count(u.Open)))
+	}
+	var reasons []tally
+	for _, reason := range slices.Sorted(maps.Keys(u.Reasons)) {
+		reasons = append(reasons, tally{u.Reasons[reason], reason})
+	}
+	v.state("Reasons", some(reasons...))
 }
 
 func (v *view) sortPurposes() {

@@ -92,7 +92,9 @@ type Churn struct {
 
 // Link describes what an honest peer is given when it starts.
 type Link struct {
-	// Count is the share of the network's size that it is told of in a simulation. With 0 it is told no size.
+	// Planned has the plan make each link, as in every real run. Otherwise the simulator's members give the count.
+	Planned bool `key:"planned"`
+	// Count is the share of the network's size that it is told of. With 0 it is told no size.
 	Count float64 `key:"count,share"`
 	// Sybils, if set, is how many of its bootstrap peers are Sybils, if it starts after the setup.
 	// The others are then first peers that it can reach.
@@ -134,6 +136,8 @@ type Load struct {
 	WatchedKeys int `key:"watched_keys"`
 	// Online has every lookup but the follow-ups ask who is online.
 	Online bool `key:"online"`
+	// Enough has those lookups stop at so many online providers, unless it is 0.
+	Enough int `key:"enough"`
 }
 
 // An Attack is one colluding group of attackers.
@@ -196,6 +200,9 @@ const (
 	Linger = "linger" // make a reader wait for as long, and fetch as many lists, as its rules allow
 	Island = "island" // pass the gang off to a newcomer as a whole network, which is smaller and has no records
 	Owe    = "owe"    // keep members and readers unsure, and use up what neighbours give to those who catch up
+	Drip   = "drip"   // owe, and keep giving records that seem to have been missed
+	Vouch  = "vouch"  // end the doubts of members who were away, by claiming to have stayed, and then replay
+	Lost   = "lost"   // spread doubt by posing as a member that has lost its store, or has missed members who lapsed
 
 	// Starve is for spam attacks, whose IDs then store nothing. They try to slow a key's readers, and to overload its holders through its caches.
 	Starve = "starve"
@@ -252,6 +259,9 @@ type Event struct {
 	ByHand bool `key:"by_hand"`
 	// Patience, if set, has a surge called off once lookups take longer than it.
 	Patience time.Duration `key:"patience"`
+	// LightShare and GatewayShare are the parts of a surge that light clients make, alone and through a gateway.
+	LightShare   float64 `key:"light_share,share"`
+	GatewayShare float64 `key:"gateway_share,share"`
 }
 
 // A Phase is a part of the measured time that is also reported by itself.

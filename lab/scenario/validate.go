@@ -47,7 +47,7 @@ func (s *Scenario) validateAttack(table string, a Attack) error {
 	err := s.oneOf(table+"kind", a.Kind, Sybil, Eclipse, Spam)
 	for _, b := range a.Behave {
 		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall,
-			Bluff, Decoy, Recant, Frame, Pad, Linger, Freeze, Feign, Drag, Lure, Lag, Island, Owe, Starve))
+			Bluff, Decoy, Recant, Frame, Pad, Linger, Freeze, Feign, Drag, Lure, Lag, Island, Owe, Drip, Vouch, Lost, Starve))
 	}
 	if a.Tactic != "" {
 		err = cmp.Or(err, s.oneOf(table+"tactic", a.Tactic, Tactics...))
@@ -88,6 +88,9 @@ func (s *Scenario) validateEvent(table string, e Event) error {
 		s.require(table+"by", (e.By != 0) == (e.Do == ClockJump), `must be given for do = "clock-jump", and for nothing else`),
 		s.require(table+"keys", e.Keys >= 1 || e.Do != Batch, "must be given"),
 		s.require(table+"patience", e.Patience == 0 || e.Do == Surge, `is for do = "surge"`),
+		s.require(table+"light_share", e.LightShare == 0 || e.Do == Surge, `is for do = "surge"`),
+		s.require(table+"gateway_share", e.GatewayShare == 0 || e.Do == Surge, `is for do = "surge"`),
+		s.require(table+"gateway_share", e.LightShare+e.GatewayShare <= 1, "leaves no room for light_share"),
 		s.require(table+"packets_per_second", e.PacketsPerSecond == 0 || e.Do == Throttle, `is for do = "throttle"`),
 		s.require(table+"packets_per_second", e.PacketsPerSecond >= 0.01 || e.Do != Throttle, "must be given, and be at least 0.01"),
 	)

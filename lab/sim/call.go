@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/presence"
-	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/calls"
 	"github.com/lanternway/lanternway/lab/history"
@@ -21,7 +20,7 @@ type call struct {
 	first time.Duration
 	// walk says which page a lookup is for, and next is the cursor that it returned.
 	walk calls.Walk
-	next query.Cursor
+	next string
 	// watch is the one that it was made for, if any.
 	watch *watch
 	// steps and err are kept for the explainer.
@@ -40,9 +39,10 @@ func (s *shard) call(n *node, o order) {
 		s.tell(note{line: s.addressLine(n, key, step), call: c})
 		return
 	case plan.Lookup:
-		c.id = n.core.Lookup(s.clock(n), dht.Query{
-			Key: key, From: o.from, Early: true, MaySpotCheck: true,
-			Online: s.scribe.AsksOnline(step), Explain: s.explainer.wants(step.Key),
+		c.id = n.core.Find(s.clock(n), dht.Search{
+			Keys: []record.Key{key}, Cursor: o.from, Early: true, MaySpotCheck: true,
+			Online: s.scribe.AsksOnline(step), Enough: s.Scenario.Load.Enough, Explain: s.explainer.wants(step.Key),
+			Guest: s.Peers[step.Peer].Visitor,
 		})
 	default:
 		intent := s.intent(key)
@@ -99,7 +99,7 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	n.calls = slices.Delete(n.calls, i, i+1)
 
 	answer := calls.Answer{
-		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: calls.HashOf(r.Next),
+		End: s.now, First: c.first, Outcome: calls.OutcomeOf(r.Err), Walk: c.walk, Cursor: calls.HashOf(r.Cursor),
 		Cost: history.Cost{Packets: int64(r.Cost.Packets), Bytes: int64(r.Cost.Bytes)},
 	}
 	if s.scribe.AsksOnline(c.Step) {
@@ -108,11 +108,17 @@ func (s *shard) returned(n *node, r *dht.Result) {
 	for _, rec := range r.Records {
 		answer.Records, answer.Value = append(answer.Records, []byte(rec.Signed())), rec.Value()
 	}
+	for _, rec := range r.Unconfirmed {
+		answer.Unconfirmed, answer.Value = append(answer.Unconfirmed, []byte(rec.Signed())), rec.Value()
+	}
+	if r.Reason != lookup.NoReason {
+		answer.Reason = r.Reason.String()
+	}
 	for _, rec := range r.Dead {
 		answer.Dead = append(answer.Dead, []byte(rec.Signed()))
 	}
 	answer.Receipts = receiptsOf(r.Receipts)
-	c.steps, c.err, c.next = r.Steps, r.Err, r.Next
+	c.steps, c.err, c.next = r.Steps, r.Err, r.Cursor
 	line := s.scribe.Line(c.Step, answer)
 	if c.watch != nil {
 		c.watch.looked(line.Lookup)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -133,6 +135,21 @@ func (w *world) couldBeContact(n *node) bool {
 func (w *world) holders(id plan.KeyID) []plan.PeerID {
 	key := w.RecordKey(id, w.keyOf)
 	return w.peersWho(func(p *dht.Peer) bool { return p.Holds(key) })
+}
+
+// liveHolders returns those of them whose record is live by every honest clock.
+func (w *world) liveHolders(id plan.KeyID) []plan.PeerID {
+	point := w.RecordKey(id, w.keyOf).Point(w.rules.ID(), 0)
+	span := wire.Span{First: wire.Place{Point: point}, Last: wire.Place{Point: point, Owner: ^record.Tag(0)}}
+	latest := epoch.Add(w.now + w.Scenario.Network.ClockSkew)
+	return w.peersWho(func(p *dht.Peer) bool {
+		for held := range p.Held(span) {
+			if held.Live(latest) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // peersWho returns the honest peers that are up and pass a test.

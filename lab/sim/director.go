@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/wire"
 	"github.com/lanternway/lanternway/lab/attack"
@@ -38,16 +37,19 @@ type order struct {
 	plan.Step
 	plan.Boot
 	bootstrap []wire.Contact
-	// members is what the link of a starting peer says of the network's size.
-	members int
+	// invitation is what the link of a starting peer says besides.
+	invitation plan.Invitation
 	// walk and from are set for the later pages of a follow-up.
 	walk calls.Walk
-	from query.Cursor
+	from string
 }
 
 // start prepares the peers, and writes the lines that are known beforehand.
 func (w *world) start() {
 	w.out.Write(history.Line{Note: "Signatures and encryption were cheap stand-ins of the same size, and identities were checked against the plan, at no cost."})
+	if note := w.MaroonedNote(); note != "" {
+		w.out.Write(history.Line{Note: note})
+	}
 	w.watch = storm.NewWatch(w.Plan)
 	for line := range w.Lines() {
 		w.record(line)
@@ -177,17 +179,23 @@ func (w *world) give(o order) {
 	for _, peer := range o.Contacts {
 		o.bootstrap = append(o.bootstrap, wire.Contact{ID: identity.ID{Key: w.keys[peer]}, Addr: w.node(peer).addr})
 	}
-	if o.Do == plan.Start {
-		o.members = int(float64(w.linkSize()) * w.Scenario.Link.Count)
+	peer := o.Peer
+	switch {
+	case o.Do == plan.Lookup:
+		peer = w.Asked(o.Peer)
+	case o.Invitation != nil:
+		o.invitation = *o.Invitation
+	case o.Do == plan.Start:
+		o.invitation = plan.Invitation{Members: int(float64(w.linkSize()) * w.Scenario.Link.Count), Inviter: plan.Nobody}
 	}
-	s := w.shardOf(o.Peer)
+	s := w.shardOf(peer)
 	i := len(s.orders)
 	for i > 0 && s.orders[i-1].At > o.At {
 		i--
 	}
 	s.orders = slices.Insert(s.orders, i, o)
 	w.issued++
-	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: o.Peer, kind: ordered})
+	s.queue.push(event{at: o.At, tie: 1<<63 + w.issued, peer: peer, kind: ordered})
 }
 
 // linkSize returns how many members a link that was made in the last minute speaks of. That is what the first honest

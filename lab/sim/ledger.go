@@ -72,8 +72,10 @@ func (w *world) take(n note) {
 	case line.Lookup != nil:
 		w.mark(&line.Lookup.Call)
 		w.markOwners(line.Lookup)
-		missed := line.Lookup.Outcome == history.NotFound && n.call.Want > 0
-		line.Lookup.Held = missed && len(w.holders(line.Lookup.Key)) > 0
+		if line.Lookup.Outcome == history.NotFound && n.call.Want > 0 {
+			line.Lookup.Holders = w.liveHolders(line.Lookup.Key)
+			line.Lookup.Held = len(line.Lookup.Holders) > 0
+		}
 		w.followUps.Note(line.Lookup, n.call.Want, w.Honest)
 		w.brake.Note(line.Lookup, w.Patience(n.call.Step))
 		w.explainer.consider(line.Lookup, n.call)

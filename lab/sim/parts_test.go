@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	dhtdisk "github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -97,7 +98,7 @@ func TestWhatADiskKeeps(t *testing.T) {
 	}{
 		{false, history.SameDisk, "abc"},
 		{true, history.SameDisk, "ab"},
-		{false, history.OldDisk, "a"},
+		{false, history.OldDisk, "a" + dhtdisk.Copied(true).Key},
 		{false, history.EmptyDisk, ""},
 	} {
 		w := worldOf(t, "network.nodes = 1")

@@ -72,3 +72,20 @@ func TestAStormEndsTheRunWithAVerdict(t *testing.T) {
 		t.Error(report.Summary(r))
 	}
 }
+
+func TestReadersAreReportedApartAndInTheTotals(t *testing.T) {
+	t.Parallel()
+	r := judge(t, simulate(t, "pass/friendly", Options{Cores: 1}, "load.lookups_per_second=12", "network.nodes=50",
+		"link.planned=true", "link.sybils=8", "attack.0.kind=sybil", "attack.0.share=0.2",
+		"event.0.do=surge", "event.0.lookups_per_second=3", "event.0.light_share=0.5", "event.0.gateway_share=0.5",
+		"event.1.do=join-wave", "event.1.share=0.2"))
+	if parts := r.Light.Count + r.Gateway.Count + r.Marooned.Count + r.Others.Count; !r.Passed || parts != r.Lookups.Count ||
+		r.Light.Success == 0 || r.Gateway.Success == 0 || r.Marooned.Count == 0 {
+		t.Error(report.Summary(r))
+	}
+	r = judge(t, simulate(t, "pass/friendly", Options{Cores: 1}, "duration=100s", "load.lookups_per_second=3", "network.nodes=30",
+		"event.0.do=kill", "event.0.share=0.3", "event.0.lasts=2s", "phase.0.name=late", "phase.0.at=63s", "phase.0.lasts=30s"))
+	if r.Restarted.Count == 0 || r.Restarted.Count+r.Others.Count != r.Lookups.Count || r.Phases["late"].Restarted.Count != 0 {
+		t.Error(report.Summary(r))
+	}
+}

@@ -25,6 +25,9 @@ import (
 // really publishes the records that lie among them.
 const eclipseLead = 30 * time.Second
 
+// clockPolls is how many polls a peer judges its clock by.
+const clockPolls = 31
+
 // An oracle knows the network as it was at the beginning. It answers only the
 // questions that a joining peer's own searches would have.
 type oracle struct {
@@ -111,8 +114,13 @@ func (w *world) sign(r *savedRecord, net network.ID) {
 		key, at = w.RecordKey(r.step.Key, w.keyOf), r.step.At
 	}
 	n := w.node(r.owner)
-	issued := epoch.Add(min(at, w.begin-time.Millisecond) + n.clock)
-	expires := issued.Add(w.intent(key).Lifetime)
+	// An owner dates a record by its peers' time, and makes it last both by that and by its own.
+	now, ahead := epoch.Add(min(at, w.begin-time.Millisecond)+n.clock), time.Duration(0)
+	if offsets := w.clockOffsets(r.owner); len(offsets) > 0 {
+		ahead = slices.Sorted(slices.Values(offsets))[len(offsets)/2]
+	}
+	issued := now.Add(-ahead)
+	expires := issued.Add(min(max(ahead, 0)+w.intent(key).Lifetime, w.rules.MaxLifetime))
 	draft := record.Draft{
 		Key: key, Owner: w.keys[r.owner], Seq: record.SeqAt(issued), Expires: expires, Keep: expires,
 		Addresses: [][]byte{multiaddr(n.addr)},
@@ -120,6 +128,18 @@ func (w *world) sign(r *savedRecord, net network.ID) {
 	r.record, _ = draft.Sign(net, &standIn{draft.Owner}) // One address always fits.
 	r.point = key.Point(net, 0)
 	r.contested = w.settled.eclipsed && slices.ContainsFunc(w.closestTo(r.point, keyspace.K, r.owner), w.eclipses)
+}
+
+// clockOffsets returns what a first peer's last polls have shown of its clock, or nothing if all clocks are right.
+func (w *world) clockOffsets(id plan.PeerID) (offsets []time.Duration) {
+	if w.Scenario.Network.ClockSkew == 0 {
+		return nil
+	}
+	// Positions are random, so the closest members are a fair sample.
+	for _, other := range w.closestTo(w.Peers[id].Position, clockPolls, id) {
+		offsets = append(offsets, w.Peers[id].Clock-w.Peers[other].Clock)
+	}
+	return offsets
 }
 
 // multiaddr spells /ip4/IP/udp/PORT.
@@ -185,6 +205,7 @@ func (w *world) surroundings(n *node) dht.Surroundings {
 	self, lists := w.firstContact(n.id), &w.settled.lists
 	around := dht.Surroundings{
 		Address: self.Addr, Size: lists.size, Zone: lists.zoneOf(self.Position), Column: lists.columnOf(self.Position), Records: w.settled.records,
+		ClockOffsets: w.clockOffsets(n.id),
 		RoundTrip: func(c wire.Contact) (time.Duration, bool) {
 			other := w.peerOf(c.Key)
 			if other == history.Stranger || !w.connected(n.id, other) {

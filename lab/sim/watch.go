@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 )
@@ -58,8 +59,8 @@ func (s *shard) lookForWatches(n *node) (begun bool) {
 		}
 		c := &call{Step: w.step, watch: w}
 		c.At, w.due, w.looking, begun = s.now, false, true, true
-		q := dht.Query{Key: s.RecordKey(c.Key, s.keyOf), Watched: true, Online: s.scribe.AsksOnline(c.Step)}
-		c.id = n.core.Lookup(s.clock(n), q)
+		keys := []record.Key{s.RecordKey(c.Key, s.keyOf)}
+		c.id = n.core.Find(s.clock(n), dht.Search{Keys: keys, Watched: true, Online: s.scribe.AsksOnline(c.Step)})
 		n.calls = append(n.calls, c)
 	}
 	return begun

@@ -23,7 +23,12 @@ const holders = 32
 func Draw(seed uint64) string {
 	d := drawing{Rand: rand.New(rand.NewPCG(seed, 1))}
 	d.set("name", fmt.Sprint("soak-", seed))
-	if d.set("seed", seed); seed >= FirstAtHome {
+	d.set("seed", seed)
+	switch {
+	case seed >= FirstAtNight:
+		d.night(seed)
+		return d.String()
+	case seed >= FirstAtHome:
 		d.home(seed)
 		return d.String()
 	}
@@ -49,7 +54,10 @@ func Draw(seed uint64) string {
 // one in ten more than 700.
 func Nodes(seed uint64) int {
 	u := rand.New(rand.NewPCG(seed, 0)).Float64()
-	if seed >= FirstAtHome {
+	switch {
+	case seed >= FirstAtNight:
+		return nightNodes(u)
+	case seed >= FirstAtHome:
 		return homeNodes(u)
 	}
 	return int(30 * math.Pow(50, u*u))

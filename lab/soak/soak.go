@@ -44,12 +44,17 @@ type Cause string
 const (
 	Stranded    Cause = "peers that never had a path to an honest one"
 	CutOff      Cause = "peers that had lost their last path to an honest one"
+	OnlyLiars   Cause = "attackers who answered while no honest holder could"
 	Unexplained Cause = "unexplained"
 )
 
 // CauseOf returns the cause that accounts for all that went wrong in a run that failed.
 func CauseOf(r *check.Report) Cause {
+	rest := r.Violations
+	rest.Denied -= r.OnlyLiars
 	switch storm := r.Storm; {
+	case r.OnlyLiars > 0 && rest == r.CutOff && storm == nil:
+		return OnlyLiars
 	case r.CutOff != r.Violations, storm == nil && r.Violations == check.Violations{}:
 		return Unexplained
 	case storm != nil && 2*storm.CutOff <= storm.Calls.Count:

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/lab/check"
@@ -17,7 +18,7 @@ import (
 	"github.com/lanternway/lanternway/lab/scenario"
 )
 
-var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, as make soak does")
+var large = flag.Bool("large", false, "also run the seeds with more than 50 peers, and the long ones that are unsolved, as make soak does")
 
 // each simulates the scenarios in dir side by side.
 func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report) bool) {
@@ -30,7 +31,8 @@ func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if s.Network.Nodes > 50 && !*large {
+		longAndOpen := s.Duration > 50*time.Minute && filepath.Base(dir) == "unsolved"
+		if (s.Network.Nodes > 50 || longAndOpen) && !*large {
 			continue
 		}
 		t.Run(s.Name, func(t *testing.T) {
@@ -53,11 +55,6 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	switch {
 	case *large:
 		return &r
-	case r.Scenario == "soak-11523":
-		ofLookups := r.Storm != nil && r.Storm.Whose == "honest peers" && r.Storm.Purpose == "lookup"
-		knownbug.Shows(t, "absent-keys-storm", ofLookups && r.Storm.At > 500,
-			"most calls failed for a minute near the end, at three times the calm traffic")
-		r.Storm = nil
 	case r.Scenario == "soak-166":
 		// On some dice the last survivors all change their addresses, and no client has a path to any of them.
 		if r.Violations.Denied == r.CutOff.Denied {
@@ -69,9 +66,7 @@ func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	default:
 		return &r
 	}
-	missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })
-	whole := r.Storm == nil && r.CutShort == ""
-	r.Passed = r.Violations == check.Violations{} && whole && !missed
+	r.Passed = isClean(r)
 	return &r
 }
 
@@ -81,18 +76,65 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 // Each of these files says which promise it breaks. They are open faults, and make soak fails until they are mended. Meanwhile they
-// may fail only for want of any path to an honest peer, which the simulator must show, unless their first line says "Open".
+// may fail only for want of any path to an honest peer, which the simulator must show, or in the one way that their first line names.
 func TestSeedsThatCanStillFail(t *testing.T) {
 	t.Parallel()
 	each(t, "testdata/unsolved", func(s *scenario.Scenario, r *check.Report) bool {
-		open := strings.HasPrefix(s.Source.Text, "# Open") && r.Violations.Forged+r.Violations.Expired+r.Violations.Rollback == 0
-		return r.Passed || !*large && (open || CauseOf(r) != Unexplained)
+		return r.Passed || (!*large && failsAsKnown(s.Source.Text, *r))
 	})
 }
 
+// These are among the long seeds that the test above leaves to make soak.
+func TestClubsThatDenyWhatTheAbsentHaveSaved(t *testing.T) {
+	t.Parallel()
+	for bug, seed := range map[string]string{"newcomers-club": "soak-2083050", "newcomer-witness": "soak-2083038"} {
+		t.Run(seed, func(t *testing.T) {
+			t.Parallel()
+			r, err := Try(t.Context(), filepath.Join("testdata/unsolved", seed+".toml"), t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownbug.Shows(t, bug, r.Violations.Denied > 0, "saved keys are not found")
+			if r.Violations.Denied = 0; !isClean(*r) {
+				t.Error(report.Summary(r))
+			}
+		})
+	}
+}
+
+// failsAsKnown reports whether all that went wrong in a run is either what its file is known for, or for want of a path.
+func failsAsKnown(file string, r check.Report) bool {
+	switch {
+	case strings.HasPrefix(file, "# Open, lost:"):
+		r.Violations.Lost, r.CutOff.Lost, r.Stranded.Lost = 0, 0, 0
+	case strings.HasPrefix(file, "# Open, storm:"):
+		r.Storm = nil
+	}
+	return isClean(r) || slices.Contains([]Cause{Stranded, CutOff}, CauseOf(&r))
+}
+
+// isClean works out r.Passed anew.
+func isClean(r check.Report) bool {
+	missed := slices.ContainsFunc(r.Expectations, func(e check.Expectation) bool { return !e.Held })
+	whole := r.Storm == nil && r.CutShort == ""
+	return r.Violations == check.Violations{} && whole && !missed
+}
+
+func TestAnOpenSeedIsExcusedOnlyWhatItIsKnownFor(t *testing.T) {
+	var lost, denied, storm check.Report
+	lost.Violations.Lost, denied.Violations, storm.Storm = 3, check.Violations{Lost: 3, Denied: 1}, new(check.Storm)
+	const losing, storming = "# Open, lost: why", "# Open, storm: why"
+	if !failsAsKnown(losing, lost) || !failsAsKnown(storming, storm) {
+		t.Error("a known failure was not excused")
+	}
+	if failsAsKnown(losing, denied) || failsAsKnown(losing, storm) || failsAsKnown(storming, lost) {
+		t.Error("another failure was excused")
+	}
+}
+
 func TestEverySeedDrawsAScenarioWithinTheBrief(t *testing.T) {
-	for i := range uint64(4000) {
-		seed := i/2 + i%2*FirstAtHome
+	for i := range uint64(6000) {
+		seed := i/3 + i%3*FirstAtHome
 		s, err := scenario.Parse(scenario.Source{Text: Draw(seed)})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

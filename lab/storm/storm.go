@@ -48,6 +48,7 @@ const (
 type Watch struct {
 	limit  float64
 	events []plan.Event
+	peers  []plan.Peer
 	// until is the end of the measured time. The calls that end after it are the slow ones, and no fair sample.
 	until time.Duration
 	// upkeep is the calm packets a second of one peer, with the renewals of its share of the first records.
@@ -83,7 +84,10 @@ func NewWatch(p *plan.Plan) *Watch {
 			renewals += max(e.Share, 1/float64(p.Scenario.Honest())) * float64(e.Keys) * (2/p.Until.Seconds() + 2/records.TTL.Seconds())
 		}
 	}
-	return &Watch{limit: p.Scenario.Storm, events: p.Events, until: p.Until, upkeep: perPeerSecond + perPublish*renewals, open: newStretch()}
+	return &Watch{
+		limit: p.Scenario.Storm, events: p.Events, peers: p.Peers, until: p.Until,
+		upkeep: perPeerSecond + perPublish*renewals, open: newStretch(),
+	}
 }
 
 func newStretch() stretch { return stretch{honest: packets{}, attackers: packets{}} }
@@ -97,7 +101,9 @@ func (w *Watch) Note(line history.Line) {
 		w.up++
 	case line.Change != nil && line.Change.Kind == history.Started:
 		w.up++
-		s.calm += perJoin
+		if id := int(line.Change.Peer); id >= len(w.peers) || !w.peers[id].Light {
+			s.calm += perJoin
+		}
 	case line.Change != nil && line.Change.Kind == history.Stopped:
 		w.up--
 	case line.Lookup != nil && !line.Lookup.FollowUp:

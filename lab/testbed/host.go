@@ -12,24 +12,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/lanternway/lanternway/internal/host/child"
+	"github.com/lanternway/lanternway/lab/fleet/netns"
 )
 
 // patience is long, so that only what is broken fails on a busy machine.
 const patience = 3 * time.Minute
 
 // A Host is a machine with a loopback interface, and whatever is plugged into it.
-//
-// It is a thread that has left the test's namespace: the sockets and processes
-// which that thread makes are born inside.
 type Host struct {
 	// Dir is the home and the working folder of the host's programs.
 	Dir string
@@ -37,8 +33,7 @@ type Host struct {
 	Env []string
 
 	t      *testing.T
-	thread int
-	work   chan func()
+	thread *netns.Thread
 }
 
 // NewHost makes a host. Without root it skips the test, unless CI is set.
@@ -47,39 +42,17 @@ func NewHost(t *testing.T) *Host {
 	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
 		t.Skip("making network namespaces takes root")
 	}
-	h := &Host{Dir: t.TempDir(), t: t, work: make(chan func())}
-	entered, ended := make(chan error), make(chan struct{})
+	dir, ended := t.TempDir(), make(chan struct{})
 	t.Cleanup(func() { close(ended) })
-	go func() {
-		runtime.LockOSThread() // It stays locked, so no other goroutine ever runs inside.
-		h.thread = unix.Gettid()
-		entered <- unix.Unshare(unix.CLONE_NEWNET)
-		for {
-			select {
-			case f := <-h.work:
-				f()
-			case <-ended:
-				return
-			}
-		}
-	}()
-	if err := <-entered; err != nil {
-		t.Fatalf("cannot make a network namespace: %v", err)
+	thread, err := netns.NewThread(ended)
+	if err != nil {
+		t.Fatal(err)
 	}
-	h.Run("ip", "link", "set", "lo", "up")
-	return h
+	return &Host{Dir: dir, t: t, thread: thread}
 }
 
-// Do calls f inside h. Goroutines that f starts are outside, but the sockets
-// that it opens stay inside wherever they are used. It must not fail the test.
-func (h *Host) Do(f func()) {
-	done := make(chan struct{})
-	h.work <- func() {
-		defer close(done)
-		f()
-	}
-	<-done
-}
+// Do calls f inside h, as [netns.Thread.Do] does. It must not fail the test.
+func (h *Host) Do(f func()) { h.thread.Do(f) }
 
 // HTTP returns a client that dials from h, to IP addresses only.
 func (h *Host) HTTP() *http.Client {
@@ -108,14 +81,13 @@ func (h *Host) Try(program string, args ...string) (output string, err error) {
 	var b strings.Builder
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Stdout, cmd.Stderr = &b, &b
-	h.start(cmd)
-	err = cmd.Wait()
+	err = h.start(cmd, "").Wait()
 	return strings.TrimSpace(b.String()), err
 }
 
 // Start runs a program until stop is called or the test ends, and then kills
 // it. If the test has failed by its end, it shows the program's last words.
-func (h *Host) Start(program string, args ...string) (p *os.Process, stop func()) {
+func (h *Host) Start(program string, args ...string) (p *child.Process, stop func()) {
 	h.t.Helper()
 	log, err := os.CreateTemp(h.Dir, filepath.Base(program)+"-*.log")
 	if err != nil {
@@ -123,27 +95,27 @@ func (h *Host) Start(program string, args ...string) (p *os.Process, stop func()
 	}
 	defer log.Close()
 	cmd := exec.Command(program, args...)
-	cmd.Stdout, cmd.Stderr = log, log
-	h.start(cmd)
-	stop = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	started := h.start(cmd, log.Name())
 	h.t.Cleanup(func() {
-		if stop(); h.t.Failed() {
+		started.Kill()
+		if h.t.Failed() {
 			text, _ := os.ReadFile(log.Name())
 			h.t.Logf("%v:\n%s", cmd, text[max(len(text)-2000, 0):])
 		}
 	})
-	return cmd.Process, stop
+	return started, started.Kill
 }
 
-func (h *Host) start(cmd *exec.Cmd) {
+func (h *Host) start(cmd *exec.Cmd, log string) (p *child.Process) {
 	h.t.Helper()
 	// Nothing else is inherited, lest a proxy or the user's settings come along.
 	cmd.Dir, cmd.Env = h.Dir, append([]string{"HOME=" + h.Dir, "PATH=" + os.Getenv("PATH")}, h.Env...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	var err error
-	if h.Do(func() { err = cmd.Start() }); err != nil {
+	h.Do(func() { p, err = child.Start(cmd, log) })
+	if err != nil {
 		h.t.Fatalf(`%v; "make packages" installs what tests need`, err)
 	}
+	return p
 }
 
 // A Switch joins hosts on one link.
@@ -164,7 +136,7 @@ func NewSwitch(t *testing.T) *Switch {
 func (h *Host) Plug(s *Switch, name string, addresses ...string) {
 	h.t.Helper()
 	port := "port" + strconv.Itoa(int(s.ports.Add(1)))
-	h.Run("ip", "link", "add", "name", name, "type", "veth", "peer", "name", port, "netns", strconv.Itoa(s.box.thread))
+	h.Run("ip", "link", "add", "name", name, "type", "veth", "peer", "name", port, "netns", strconv.Itoa(s.box.thread.ID))
 	if output, err := s.box.Try("ip", "link", "set", port, "master", "switch", "up"); err != nil {
 		h.t.Fatalf("%v: %s", err, output)
 	}

@@ -4,7 +4,6 @@ package testbed
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/host/child"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -86,7 +86,7 @@ type Node struct {
 	*Host
 	Key     lanternway.PeerKey
 	API     *api.Client
-	Process *os.Process
+	Process *child.Process
 	// Stop kills the node. Starting one on the same host brings it back.
 	Stop func()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/query"
@@ -56,7 +57,7 @@ func newScene() *scene {
 		table, journal := routing.NewTable(node.Env, members, book), disk.NewJournal(node.Env, new([]disk.Entry))
 		p := &peer{Node: node, adviser: NewAdviser(node.Env, node.Endpoint, members)}
 		p.reader = &query.Reader{
-			Finder: lookup.Finder{Env: node.Env, Endpoint: node.Endpoint, Directory: table}, Marks: query.NewMarks(node.Env, journal),
+			Finder: lookup.Finder{Env: node.Env, Endpoint: node.Endpoint, Directory: table}, Marks: marks.New(node.Env, journal),
 			Own: func(record.Key) record.Record { return record.Record{} }, Advice: p.adviser.Own,
 		}
 		p.cache, node.Serve = New(p.reader, members, table), func(q *rpc.Inquiry) { s.serve(p, q) }

@@ -1,6 +1,9 @@
 package disk
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Archive is the shelf for the marks that a peer has no memory for. Its entries are not given back at a start. They are
 // messages: each Fold adds marks, and each Question asks for one. The driver hands over its answers before it reports
@@ -10,6 +13,9 @@ const Archive Shelf = Shelves
 // A Mark is the highest number seen under a key. Two keys that begin alike share one, which can hide a version but not roll one back.
 // Issued is when its version was, in Unix milliseconds, as are all times here.
 type Mark struct{ Key, Seq, Issued uint64 }
+
+// Forever is the Issued of a Mark that no Cutoff ends. It is the last minute that 32 bits can count.
+const Forever uint64 = math.MaxUint32 * 60_000
 
 // A Fold is a batch of marks that leave memory.
 type Fold struct {

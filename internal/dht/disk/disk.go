@@ -40,12 +40,7 @@ const ForgotKey = "forgot"
 
 // Forgot returns the entry that says whether a peer has lost records that it held. A disk that finds itself damaged
 // gives it to the peer at the start.
-func Forgot(forgot bool) Entry {
-	if !forgot {
-		return Entry{Shelf: Peers, Key: ForgotKey}
-	}
-	return Entry{Shelf: Peers, Key: ForgotKey, Value: "1"}
-}
+func Forgot(forgot bool) Entry { return flag(ForgotKey, forgot) }
 
 var (
 	// ErrFailed wraps the reason why writes cannot be made.

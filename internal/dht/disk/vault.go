@@ -7,7 +7,7 @@ import "encoding/binary"
 //
 // Addresses count bytes, and only ever rise. At a start the entries are given back in order of address. The peer goes
 // on in the next segment, or further on if a last entry without a value says so. Writing an entry without a value frees
-// the segments before its address.
+// the segments before its address, but for those that it [Entry.Spares].
 const Vault = Archive + 1
 
 // The vault is kept in segments, each of which begins with a head. No entry crosses from one to the next.
@@ -29,6 +29,25 @@ func InVault(address uint64, value string) Entry {
 
 // Address returns that of an entry of the vault.
 func (e Entry) Address() uint64 { return number(e.Key, 0) }
+
+// Freeing returns the entry that frees the segments before start, but for those with the spared addresses.
+func Freeing(start uint64, spared []uint64) Entry {
+	e := InVault(start, "")
+	for _, address := range spared {
+		e.Key += InVault(address, "").Key
+	}
+	return e
+}
+
+// Spares reports whether an entry from Freeing keeps the segment with a number.
+func (e Entry) Spares(segment uint64) bool {
+	for rest := e.Key[8:]; rest != ""; rest = rest[8:] {
+		if number(rest, 0)/SegmentSize == segment {
+			return true
+		}
+	}
+	return false
+}
 
 // An Extent is where a value lies in the vault, and how long it is.
 type Extent struct {

@@ -44,6 +44,12 @@ func (e *Env) EarliestNow() time.Time {
 	return agreed.Add(-min(2*e.agreement.spread, network.Skew))
 }
 
+// LatestNow returns the latest that it may be, likewise.
+func (e *Env) LatestNow() time.Time {
+	agreed, _ := e.AgreedNow()
+	return agreed.Add(min(2*e.agreement.spread, network.Skew))
+}
+
 // ClockIsAgreed reports whether AgreedNow reports true.
 func (e *Env) ClockIsAgreed() bool { return e.agreement.state == ClockAgreed }
 
@@ -64,7 +70,7 @@ func (e *Env) SetClockState(state ClockState) {
 	}
 }
 
-// SetClockAhead takes the median offset of the polls.
+// SetClockAhead takes the offset that enough members have shown to be believed.
 func (e *Env) SetClockAhead(ahead time.Duration) { e.agreement.ahead = ahead }
 
 // ClockAhead returns how far the clock is ahead of most others'.

@@ -101,6 +101,15 @@ func (u *uptime) mergeClosest(ran int64) {
 	u.notes = slices.Delete(u.notes, closest, closest+1)
 }
 
+// LastNoted returns what the clock read at the last note, which is from soon before the peer last heard another. It is
+// zero if there is none.
+func (e *Env) LastNoted() time.Time {
+	if n := len(e.uptime.notes); n > 0 && e.uptime.notes[n-1].clock != 0 {
+		return time.UnixMilli(e.uptime.notes[n-1].clock)
+	}
+	return time.Time{}
+}
+
 // SavedUptime returns what RestoreUptime takes: the running time and then each note, in big-endian milliseconds.
 func (e *Env) SavedUptime() string {
 	b := binary.BigEndian.AppendUint64(nil, uint64(e.clockNote().ran))

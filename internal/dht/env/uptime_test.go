@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // A machine has a disk and a clock that may be wrong, and knows the true time only so that a test can judge it.
@@ -44,7 +45,7 @@ func (m *machine) run(d time.Duration) {
 func TestNothingIsOutlivedBeforeItsTrueEndWhateverTheClockDoes(t *testing.T) {
 	type held struct{ issued, until time.Time }
 	for seed := range uint64(20) {
-		dice, m := rand.New(rand.NewPCG(seed, 0)), newMachine()
+		dice, m := rand.New(rand.NewPCG(testseed.Mix(seed), 0)), newMachine()
 		upTo := func(most time.Duration) time.Duration { return time.Duration(dice.Int64N(int64(most))) }
 		var all []held
 		erased := 0

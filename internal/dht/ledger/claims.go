@@ -35,6 +35,11 @@ type Setting struct {
 	MaxLifetime time.Duration
 	// Confirmed says that no holder has an offer of the user's that the row lacks, not even beyond a partition.
 	Confirmed bool
+	// CopiedAt is set while the row may be from a backup, and holders who have not been heard may have a later word.
+	// It has all words until then.
+	CopiedAt time.Time
+	// ConfirmedFrom is the date, by its peers' time, before which no holder can confirm a version, or zero.
+	ConfirmedFrom time.Time
 	// Permit is asked about each source that is not empty.
 	Permit func(source string) Permit
 }
@@ -50,7 +55,9 @@ func (s Setting) PermitOf(source string) Permit {
 	switch {
 	case source == "":
 		return Permitted
-	case strings.HasPrefix(source, learnedAt):
+	case source == setAside:
+		return Suspended
+	case strings.HasPrefix(source, learnedAt) && source != Unplaced:
 		return learnedPermit(source, s.IPs)
 	}
 	return s.Permit(source)
@@ -125,11 +132,11 @@ func (r *Row) Claims(s Setting) []record.Claim {
 			claims[i] = extended(claims[i], o, s)
 			if w.Writer == record.User {
 				claims[i].Addresses = o.Addresses
-			} else if addWhatFits(claims, i, o.Addresses) == 0 {
+			} else if len(o.Addresses) > 0 && addWhatFits(claims, i, o.Addresses) == 0 {
 				claims[i] = before
 			}
 		}
-		if w.Writer == record.Tracker && !claims[i].Ended() && r.isPartial(s) {
+		if isForTorrents(w.Writer) && !claims[i].Ended() && r.isPartial(s) {
 			addWhatFits(claims, i, [][]byte{Downloading})
 		}
 	}
@@ -202,10 +209,12 @@ func addWhatFits(claims []record.Claim, i int, addresses [][]byte) (has int) {
 	return has
 }
 
-// isPartial reports whether none of the tracker's clients has all of the content, and the user has named no other.
+func isForTorrents(w record.Writer) bool { return w == record.Tracker || w == record.Visitors }
+
+// isPartial reports whether none of the trackers' clients has all of the content, and the user has named no other.
 func (r *Row) isPartial(s Setting) bool {
 	for writer, o := range r.Offers(s) {
-		seeds := writer == record.Tracker && !o.Partial
+		seeds := isForTorrents(writer) && !o.Partial
 		if seeds || (writer == record.User && len(o.Addresses) > 0) {
 			return false
 		}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -81,40 +80,14 @@ func (r *Row) endLife() (changed bool) {
 	return changed
 }
 
-// lastJSON is the format of the first builds of protocol 3. The releases before those wrote no format.
-const lastJSON = 3
-
-func decodeJSON(text string) (r Row, attacked bool, err error) {
-	s := struct {
-		Format int `json:"format"`
-		*Row
-		Record   []byte `json:"record"`
-		Attacked bool   `json:"attacked"`
-	}{Row: &r}
-	err = json.Unmarshal([]byte(text), &s)
-	if err == nil && r.hasUnknownWriter() {
-		err = errMalformed
-	}
-	if err == nil && len(s.Record) > 0 {
-		r.Version, err = record.Parse(string(s.Record))
-	}
-	if err == nil && s.Format < lastJSON {
-		err = r.migrate(text)
-	}
-	return r, s.Attacked, err
-}
-
 // Inherit returns what another identity can take over of r: the user's offer, and the user's withdrawal, which the
-// first identity may have yet to send if it comes back. An offer for once keeps its end. That of a Mixed row is left
-// out once it has begun, since it may be a program's.
+// first identity may have yet to send if it comes back. An offer for once keeps its end.
 func (r *Row) Inherit() Row {
 	heir := Row{Label: r.Label}
 	if w := r.Word(record.Everyone); w.Edit > 0 {
 		heir.Words = append(heir.Words, w)
 	}
-	_, renewed := r.renewedOffer()
-	isUsers := !r.Mixed || renewed || r.unbegun()
-	if w := r.Word(record.User); len(w.Offers) > 0 && isUsers {
+	if w := r.Word(record.User); len(w.Offers) > 0 && r.isSurelyUsers() {
 		heir.Words = append(heir.Words, w)
 	}
 	heir.Owed = len(heir.Words) > 0

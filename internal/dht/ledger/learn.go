@@ -36,6 +36,20 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 	return true
 }
 
+// Accounts reports whether v may be one of the versions that r has signed or learned.
+// A row that is over keeps only its number.
+func (r *Row) Accounts(v record.Record) bool {
+	return v.Seq() <= r.Top && (len(r.Words) == 0 || r.edits().Cover(v.Edits()))
+}
+
+// StopInsisting lets r's words give way to later ones, as if they were from before the start.
+func (r *Row) StopInsisting() {
+	r.Words = slices.Clone(r.Words)
+	for i := range r.Words {
+		r.Words[i].insists = 0
+	}
+}
+
 // knows reports whether the row has c or a later word. Of two with one edit, that in the higher version stands.
 func (r *Row) knows(c record.Claim, outranks bool) bool {
 	own := r.Word(c.Writer)
@@ -84,6 +98,9 @@ func offersOf(c record.Claim, had []Offer, in record.Record) (offers []Offer) {
 	switch {
 	case c.Ended():
 		return nil
+	case c.Lifetime > 0 && c.Writer == record.Share:
+		// A record does not say which folder has the file, so no folder could end it. It lasts if one asks again.
+		c.Until = in.Expires()
 	case c.Lifetime > 0:
 		return []Offer{{Addresses: c.Addresses, Lifetime: c.Lifetime, Renew: true}}
 	}
@@ -100,7 +117,7 @@ func offersOf(c record.Claim, had []Offer, in record.Record) (offers []Offer) {
 			offers, rest = append(offers, o), without(rest, o.Addresses)
 		}
 	}
-	if len(rest) > 0 {
+	if len(rest) > 0 || len(c.Addresses)+len(offers) == 0 {
 		whole.Addresses, whole.Source = rest, sourceFor(in, had)
 		offers = append(offers, whole)
 	}
@@ -119,6 +136,9 @@ func sourceFor(in record.Record, replaced []Offer) string {
 // A lease that is known only from a record was permitted where that record was signed, and nothing shows it to be
 // anywhere else. So its source is made of those IPs.
 const learnedAt = "learned at "
+
+// Unplaced is the source of one whose record has no IPs. Nothing shows that the node has moved, nor that it has not.
+var Unplaced = sourceAt(record.IPs{})
 
 func sourceAt(ips record.IPs) string {
 	return learnedAt + ips[0].Addr().String() + " " + ips[1].Addr().String() + " "

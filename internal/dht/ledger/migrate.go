@@ -2,14 +2,42 @@ package ledger
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// The releases of protocols 1 and 2 kept one intent for each key, and signed plain records.
+// This file has all that the ledger does for earlier releases. Up to protocol 3 they wrote rows as JSON. Those of
+// protocols 1 and 2 kept one intent for each key, and signed plain records.
+//
+// A row is converted when it is read. Three things outlast the start, since their causes do: holders keep plain
+// records until those expire, a backup can bring an old row back, and a lease that was guessed runs until its end.
 
-// intent is a row of those releases. Each left out some of the fields.
+// lastJSON is the format of the first builds of protocol 3. The releases before those wrote no format.
+const lastJSON = 3
+
+func decodeJSON(text string) (r Row, attacked bool, err error) {
+	s := struct {
+		Format int `json:"format"`
+		*Row
+		Record   []byte `json:"record"`
+		Attacked bool   `json:"attacked"`
+	}{Row: &r}
+	err = json.Unmarshal([]byte(text), &s)
+	if err == nil && r.hasUnknownWriter() {
+		err = errMalformed
+	}
+	if err == nil && len(s.Record) > 0 {
+		r.Version, err = record.Parse(string(s.Record))
+	}
+	if err == nil && s.Format < lastJSON {
+		err = r.migrate(text)
+	}
+	return r, s.Attacked, err
+}
+
+// intent is a row of protocols 1 and 2. Each left out some of the fields.
 type intent struct {
 	Addresses [][]byte      `json:"addresses"`
 	Lifetime  time.Duration `json:"lifetime"`
@@ -87,6 +115,15 @@ func (r *Row) claimsIn(shown record.Record) []record.Claim {
 	return []record.Claim{{Writer: record.User, Edit: shown.Edit(), Lifetime: offer.Lifetime, Addresses: templates}}
 }
 
+// plainEdit returns the least edit of a version that follows a plain one, or 0. Each plain renewal had the time for its
+// edit, and readers may remember one that a backup lacks.
+func (r *Row) plainEdit(s Setting) uint64 {
+	if r.Version.IsZero() || !r.Version.IsPlain() {
+		return 0
+	}
+	return record.Millis(s.Now.Add(-s.Ahead))
+}
+
 // The last release of protocol 2 chose the number of an offer so that termOf says whether it was to be renewed.
 const termRenewed, termOnce = 6, 7
 
@@ -94,6 +131,15 @@ const termRenewed, termOnce = 6, 7
 func termOf(plain record.Record) int64 {
 	return 1000 - plain.Expires().Sub(plain.Issued()).Milliseconds()%1000
 }
+
+// MayMixLeases reports whether r is Mixed and has an offer for once, which is what those releases made of leases.
+func (r *Row) MayMixLeases() bool {
+	offers := r.Word(record.User).Offers
+	return r.Mixed && len(offers) > 0 && !offers[0].Renew
+}
+
+// isSurelyUsers reports whether the user's offer cannot be a program's. That of a Mixed row may be once it has begun.
+func (r *Row) isSurelyUsers() bool { return !r.MayMixLeases() || r.unbegun() }
 
 // Unmix replaces the one offer of a Mixed row with the user's own, if there is one, and the programs' leases.
 // asked is when the last of those was given, if that is known.
@@ -109,6 +155,26 @@ func (r *Row) Unmix(offers map[record.Writer][]Offer, asked time.Time) {
 	for o := range r.leases {
 		if o.Source != "" {
 			r.Shows = append(r.Shows, o.Source)
+		}
+	}
+}
+
+func isInherited(o Offer) bool { return o.Inherited }
+
+// EndInherited takes out the leases that may have been an offer of the user's, who has now replaced that.
+func (r *Row) EndInherited() {
+	for _, w := range r.Words {
+		if slices.ContainsFunc(w.Offers, isInherited) {
+			r.Amend(w.Writer, slices.DeleteFunc(slices.Clone(w.Offers), isInherited))
+		}
+	}
+}
+
+// restoreInherited undoes EndInherited.
+func (r *Row) restoreInherited(before *Row) {
+	for _, w := range before.Words {
+		if slices.ContainsFunc(w.Offers, isInherited) && r.Word(w.Writer).Edit == w.Edit {
+			r.Amend(w.Writer, w.Offers)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // The model plays random histories of one key on a real Row and real records. The holders are two sides of a network,
@@ -29,13 +30,16 @@ func TestTheLastAcknowledgedWordWinsInEveryHistory(t *testing.T) {
 	t.Parallel()
 	var seen coverage
 	for seed := range uint64(*histories) {
-		m := newModel(seed, mutant{}, &seen)
-		if fault := m.play(); fault != "" {
-			t.Fatalf("seed %d: %s, after\n%s", seed, fault, strings.Join(m.log, "\n"))
+		for _, images := range []bool{false, true} {
+			m := newModel(seed, mutant{}, &seen)
+			m.images = images
+			if fault := m.play(); fault != "" {
+				t.Fatalf("seed %d, with images %t: %s, after\n%s", seed, images, fault, strings.Join(m.log, "\n"))
+			}
 		}
 	}
 	t.Logf("%+v", seen)
-	if min(seen.learned, seen.displaced, seen.insisted) < *histories/100 || seen.judged < 4*seen.excused {
+	if min(seen.learned, seen.displaced, seen.insisted) < 2**histories/100 || seen.judged < 4*seen.excused {
 		t.Error("the histories do not try what they should")
 	}
 }
@@ -101,7 +105,12 @@ type model struct {
 	// known are the calls that the owner has had since it last lost its disk, or that were on the backup.
 	known   []*call
 	backups []image
-	ip      netip.AddrPort
+	// images says that the owner cannot tell a restore from a restart. Otherwise copiedAt is as in a Setting, until
+	// doubtEnds.
+	images              bool
+	copiedAt, doubtEnds time.Time
+
+	ip netip.AddrPort
 	// offset is the error of the owner's clock, which peers refuse.
 	offset time.Duration
 
@@ -125,7 +134,7 @@ func (unsigned) Sign([]byte) identity.Signature { return identity.Signature{} }
 
 func newModel(seed uint64, m mutant, seen *coverage) *model {
 	return &model{
-		mutant: m, coverage: seen, dice: rand.New(rand.NewPCG(seed, 0)), healed: true,
+		mutant: m, coverage: seen, dice: rand.New(rand.NewPCG(testseed.Mix(seed), 0)), healed: true,
 		now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), ip: netip.MustParseAddrPort("192.0.2.1:7500"),
 		backups: []image{{}},
 	}
@@ -186,6 +195,10 @@ func (m *model) step() {
 		m.note("restore ", i)
 		m.restored = true
 		m.load(m.backups[i])
+		m.copiedAt, m.doubtEnds = time.UnixMilli(1), m.now.Add(maxLifetime)
+		if !m.row.Version.IsZero() {
+			m.copiedAt = m.row.Version.Issued()
+		}
 	case 13:
 		m.move()
 	case 14:
@@ -218,7 +231,11 @@ func (m *model) load(from image) {
 }
 
 func (m *model) setting() Setting {
-	return Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime, Confirmed: m.confirmed && m.healed}
+	s := Setting{Now: m.now.Add(m.offset), IPs: record.IPs{m.ip}, MaxLifetime: maxLifetime, Confirmed: m.confirmed && m.healed}
+	if !m.images && !s.Confirmed && m.now.Before(m.doubtEnds) {
+		s.CopiedAt = m.copiedAt
+	}
+	return s
 }
 
 // say gives a word, which offers nothing if it has no lifetime.
@@ -391,16 +408,20 @@ func (m *model) last(writer record.Writer) *call {
 }
 
 // judge returns what is wrong with the version that readers get. If the owner has been off since the network healed,
-// only the user's word is promised, and only for a week.
+// only the user's word is promised, and only for two weeks, or one after the restore of an image.
 func (m *model) judge(r record.Record, ownerOff bool) string {
 	// An owner whose disk has nothing left under the key takes no more part than one that is off.
 	ownerOff = ownerOff || !m.row.Guards(m.now)
 	if !r.IsZero() && !ownerOff && !r.IsAt(record.IPs{m.ip}) {
 		return "readers get an address that the owner has left"
 	}
+	protected := record.MaxLag
+	if m.images && m.restored {
+		protected = programLag
+	}
 	for writer := record.User; writer < record.Writers; writer++ {
 		want, got := m.last(writer), portIn(r, writer)
-		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= record.MaxLag)) {
+		if want == nil || (ownerOff && (writer != record.User || m.now.Sub(want.at) >= protected)) {
 			continue
 		}
 		if m.mayBeUndone(want) {

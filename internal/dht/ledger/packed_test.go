@@ -74,7 +74,7 @@ func TestEveryFieldOfARowIsKeptOnDisk(t *testing.T) {
 	row := fullRow(t)
 	for _, v := range []reflect.Value{reflect.ValueOf(row), reflect.ValueOf(row.Words[1].Offers[0])} {
 		for field, value := range v.Fields() {
-			if value.IsZero() && field.Name != "Memo" {
+			if value.IsZero() && field.Name != "Memo" && field.Name != "Earlier" { // Those hold for one run.
 				t.Errorf("this test does not set %s, so the coder may lack it too", field.Name)
 			}
 		}

@@ -37,6 +37,8 @@ type Offer struct {
 	// Inherited says that it was made of an earlier release's offer, which may as well have been the user's.
 	// So the user's next word ends it.
 	Inherited bool `json:"-"`
+	// Earlier says that its program has not asked for it since the start, so that another clock may have dated it.
+	Earlier bool `json:"-"`
 	// Carried is by how much Until has been put off since the program last asked.
 	Carried time.Duration `json:"carried,omitempty"`
 	// Note is the gateway's own, and is kept on disk. Memo is too, and is forgotten at a restart.
@@ -47,12 +49,16 @@ type Offer struct {
 // Live reports whether o has not run out.
 func (o Offer) Live(now time.Time) bool { return o.Renew || o.Until == 0 || now.UnixMilli() < o.Until }
 
+// Asked returns when a lease's program last asked for it.
+func (o Offer) Asked() time.Time { return time.UnixMilli(o.Until).Add(-o.Lifetime - o.Carried) }
+
 // NeedsPermit reports whether o has a source that a gateway decides on.
 func (o Offer) NeedsPermit() bool { return o.Source != "" && !strings.HasPrefix(o.Source, learnedAt) }
 
 // SameAs reports whether o and other were asked for in the same words.
 func (o Offer) SameAs(other Offer) bool {
-	return o.Renew == other.Renew && o.Lifetime == other.Lifetime && sameAddresses(o.Addresses, other.Addresses)
+	sameTerms := o.Renew == other.Renew && o.Lifetime == other.Lifetime && o.Source == other.Source
+	return sameTerms && sameAddresses(o.Addresses, other.Addresses)
 }
 
 // A Word is all that one writer has last asked for.
@@ -157,25 +163,10 @@ func (r *Row) say(writer record.Writer, offers []Offer, date Date) {
 	r.Owed, r.Mixed = true, false
 }
 
-// EndInherited takes out the leases that may have been an offer of the user's, who has now replaced that.
-func (r *Row) EndInherited() {
-	inherited := func(o Offer) bool { return o.Inherited }
-	for _, w := range r.Words {
-		if slices.ContainsFunc(w.Offers, inherited) {
-			r.Amend(w.Writer, slices.DeleteFunc(slices.Clone(w.Offers), inherited))
-		}
-	}
-}
-
 // TakeBack undoes the user's last word, which was signed and has not been saved. before is the row as it was.
 // The earlier word is said again even if it offers nothing, since any one copy of the failed version would replace it.
 func (r *Row) TakeBack(before *Row, date Date) {
-	for _, w := range before.Words {
-		hadInherited := slices.ContainsFunc(w.Offers, func(o Offer) bool { return o.Inherited })
-		if hadInherited && r.Word(w.Writer).Edit == w.Edit {
-			r.Amend(w.Writer, w.Offers)
-		}
-	}
+	r.restoreInherited(before)
 	r.Say(record.User, before.Word(record.User).Offers, date)
 }
 
@@ -227,27 +218,28 @@ func (r *Row) Redate(date Date) bool {
 	return len(undated) > 0
 }
 
-// Sleep puts off the end of all leases, for a time in which the machine slept. So did the timers of its programs.
-func (r *Row) Sleep(d time.Duration) (changed bool) {
-	for offer := range r.leases {
-		offer.Until += d.Milliseconds()
-		changed = true
+// MarkEarlier notes that r's leases are from an earlier run.
+func (r *Row) MarkEarlier() {
+	for o := range r.leases {
+		o.Earlier = true
 	}
-	return changed
 }
 
-// Shift returns r with the ends of those leases moved that were last asked for at or after a time.
-// That is in Unix milliseconds.
-func (r *Row) Shift(d time.Duration, askedFrom int64) Row {
+// Shift returns r with the ends of some leases moved.
+func (r *Row) Shift(d time.Duration, which func(Offer) bool) Row {
 	shifted := *r
 	shifted.Words = slices.Clone(r.Words)
 	for i, w := range shifted.Words {
-		shifted.Words[i].Offers = slices.Clone(w.Offers)
-	}
-	for o := range shifted.leases {
-		if o.Until-(o.Lifetime+o.Carried).Milliseconds() >= askedFrom {
-			o.Until = max(o.Until+d.Milliseconds(), 1)
+		if w.Writer <= record.User || (w.Writer == record.Visitors && d > 0) {
+			continue // Visitors are on other machines, which do not sleep with this one.
 		}
+		offers := slices.Clone(w.Offers)
+		for j, o := range offers {
+			if o.Until > 0 && which(o) {
+				offers[j].Until = max(o.Until+d.Milliseconds(), 1)
+			}
+		}
+		shifted.Words[i].Offers = offers
 	}
 	return shifted
 }

@@ -8,10 +8,6 @@ import (
 	"github.com/lanternway/lanternway/internal/record"
 )
 
-// programLag is how far behind its time a program's word ranks, unless it is sure to be the last word of all. So it
-// outranks any renewal of what came long before, but nothing that the user has said lately and the owner has forgotten.
-const programLag = record.MaxLag / 2
-
 // A Task is what a row is in need of.
 type Task uint8
 
@@ -41,7 +37,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 		}
 	}
 	if r.Version.IsZero() {
-		if r.Stands(s) || r.Word(record.Everyone).Edit > 0 {
+		if r.Stands(s) || r.Word(record.Everyone).Edit > 0 || r.endsForgottenFile(s.Now) {
 			task = Replace
 		}
 		return task, next
@@ -60,7 +56,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	switch {
 	case r.needsAnother(s):
 		task = Replace
-	case renews && !s.Now.Before(renewal), r.RanksLow(s):
+	case renews && !s.Now.Before(renewal), r.RanksLow(s), r.predatesHolders(s):
 		task = Renew
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
@@ -72,6 +68,23 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 		}
 	}
 	return task, next
+}
+
+// EndForgottenFile takes a shared folder's word that it no longer has a file of which r knows nothing, and that readers
+// may get until the given time.
+func (r *Row) EndForgottenFile(until time.Time, date Date) {
+	r.Say(record.Share, nil, date)
+	r.Ends = max(r.Ends, until.UnixMilli())
+}
+
+func (r *Row) endsForgottenFile(now time.Time) bool {
+	w := r.Word(record.Share)
+	return w.Edit > 0 && len(w.Offers) == 0 && now.UnixMilli() < r.Ends
+}
+
+// predatesHolders reports whether readers would get a live version only as unconfirmed.
+func (r *Row) predatesHolders(s Setting) bool {
+	return r.Version.Issued().Before(s.ConfirmedFrom) && r.Version.Live(s.Now)
 }
 
 // needsAnother reports whether the version says something else than the words do.
@@ -105,7 +118,7 @@ func (r *Row) needsAnother(s Setting) bool {
 func endsEarly(v record.Record, claims []record.Claim) bool {
 	return len(claims) > 1 && slices.ContainsFunc(v.Claims(), func(signed record.Claim) bool {
 		putOff := func(c record.Claim) bool { return c.Writer == signed.Writer && c.Until.After(signed.Until) }
-		isLease := signed.Writer > record.User && !signed.Ended()
+		isLease := signed.Writer > record.User && !signed.Until.IsZero()
 		return isLease && signed.Until.Before(v.Expires()) && slices.ContainsFunc(claims, putOff)
 	})
 }
@@ -241,48 +254,6 @@ func (r *Row) followsRenewedOffer() bool {
 	return slices.ContainsFunc(r.Version.Claims(), func(c record.Claim) bool {
 		return c.Lifetime > 0 || (withdraws && c.Writer == record.Router)
 	})
-}
-
-// nextSeq returns the lowest number above all that the row knows of which ranks its words as they deserve.
-func (r *Row) nextSeq(s Setting) uint64 {
-	now := s.Now.Add(-s.Ahead)
-	edit := max(record.EditOf(r.Top), r.rank(s), record.Millis(now.Add(-record.MaxLag)))
-	if !r.Version.IsZero() && r.Version.IsPlain() {
-		// Each plain renewal had the time for its edit, and readers may remember one that a backup lacks.
-		edit = max(edit, record.Millis(now))
-	}
-	// Counting in seconds lets a renewal from an old disk outrank the earlier renewals of the same edit.
-	since := max(now.Sub(time.UnixMilli(int64(edit))), 0)
-	return max(record.SeqOf(edit, uint64(since/time.Second)), r.Top+1)
-}
-
-// rank returns the edit that the words call for.
-func (r *Row) rank(s Setting) uint64 {
-	// Readers may remember a number that both the disk and the holders have forgotten.
-	if s.Confirmed && !r.userOffers(s) {
-		return r.lastEdit()
-	}
-	lagging := record.Millis(time.UnixMilli(int64(r.lastEdit())).Add(-programLag))
-	return max(r.Word(record.User).Edit, r.Word(record.Everyone).Edit, lagging)
-}
-
-func (r *Row) userOffers(s Setting) bool {
-	return slices.ContainsFunc(r.Word(record.User).Offers, s.counts)
-}
-
-// RanksLow reports whether the version has reached its holders under a lower number than its words now deserve.
-func (r *Row) RanksLow(s Setting) bool {
-	return r.Stage >= Findable && r.Version.Live(s.Now) && r.Version.Edit() < r.rank(s)
-}
-
-// LiftsOffer reports whether the next version would rank the user's offer above a word that the row may have forgotten.
-// Any such word is later than the row's version. The margin is for the renewals that follow while holders remember it.
-func (r *Row) LiftsOffer(s Setting) bool {
-	known := max(record.EditOf(r.Top), r.Word(record.User).Edit)
-	if !r.Version.IsZero() {
-		known = max(known, record.Millis(r.Version.Issued().Add(-s.MaxLifetime)))
-	}
-	return r.userOffers(s) && record.EditOf(r.nextSeq(s)) > known
 }
 
 // Sign takes the version that was made of Draft.

@@ -36,7 +36,7 @@ func TestALeaseThatIsPutOffIsSignedAgainThoughItsRecordOutlastsIt(t *testing.T) 
 	row.Say(record.User, []Offer{{Lifetime: 24 * time.Hour, Renew: true}}, date)
 	row.Say(record.Tracker, []Offer{lease}, date)
 	save(t, &row)
-	row.Sleep(2 * time.Hour)
+	row = row.Shift(2*time.Hour, func(Offer) bool { return true })
 	if task, _ := row.Due(upgrade, 0); task < Renew {
 		t.Errorf("after a sleep the row has task %d", task)
 	}
@@ -56,4 +56,15 @@ func save(t *testing.T, row *Row) record.Record {
 	row.Sign(version, upgrade)
 	row.Reach(version, Saved, upgrade)
 	return version
+}
+
+func TestASleepProlongsAProgramsLeaseAndNoSampleOfVisitors(t *testing.T) {
+	var row Row
+	for _, writer := range []record.Writer{record.Tracker, record.Visitors} {
+		row.Say(writer, []Offer{{Until: 1000}}, Date{})
+	}
+	row = row.Shift(time.Second, func(Offer) bool { return true })
+	if own, visitors := row.Word(record.Tracker).Offers[0], row.Word(record.Visitors).Offers[0]; own.Until != 2000 || visitors.Until != 1000 {
+		t.Errorf("they end at %d and %d", own.Until, visitors.Until)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -20,9 +21,9 @@ const (
 	homesAtOnce, maxHomes, censusTime = 2, 8, 7 * time.Second
 	// countedFor is how long its result stands.
 	countedFor = 10 * time.Minute
-	// sybilShare is the most of the link's members that Sybils are taken to be. It takes so many standard
+	// Sybils are taken to be threat.MostSybils of the link's members. It takes so many standard
 	// deviations more than that, which they reach in one census of 400.
-	sybilShare, deviations = 1.0 / 3, 3.3
+	deviations = 3.3
 )
 
 // A census is one in progress.
@@ -37,7 +38,7 @@ type census struct {
 
 // TakeCensus begins one, unless there is no doubt for it to lift, or one has just been taken.
 func (g *Guide) TakeCensus() {
-	if !g.Unvouched() || g.Doubt().Size == 0 || g.env.Since(g.counted) < censusTime {
+	if !g.Unvouched() || g.View().Size == 0 || g.env.Since(g.counted) < censusTime {
 		return
 	}
 	g.counted = g.env.Now()
@@ -54,18 +55,13 @@ func (c *census) pingHomes() {
 	finder := lookup.Finder{Env: c.env, Endpoint: c.ep, Directory: c.Guide}
 	c.open = make([]*lookup.Lookup, homesAtOnce)
 	for i := range c.open {
-		c.open[i] = finder.Start(&rpc.Job{Purpose: wire.ForLookup}, lookup.Plan{
-			Point: keyspace.All.Pick(c.env.Rand), Quorum: 1,
-			Question: func(*lookup.Peer, bool) wire.Request { return &wire.Ping{} },
-			Heard:    func(p *lookup.Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = lookup.Routed, true },
-			Done:     func(bool) { c.count(c.open[i]) },
-		})
+		c.open[i] = finder.Ping(&rpc.Job{Purpose: wire.ForLookup}, keyspace.All.Pick(c.env.Rand), c.count)
 	}
 }
 
 // count takes a home that has been pinged. A lookup asks only those whose work it has checked.
 func (c *census) count(l *lookup.Lookup) {
-	linked := float64(c.link.Members)
+	linked := c.linkSize()
 	home := keyspace.Ball{Centre: l.Point(), Radius: keyspace.Radius(membership.HomeSize, linked)}
 	answered := map[keyspace.Point]bool{}
 	for _, p := range l.Members() {
@@ -77,10 +73,10 @@ func (c *census) count(l *lookup.Lookup) {
 	c.answered += float64(len(answered))
 	c.expected += home.Radius.Share() * linked
 
-	sybils := sybilShare * c.expected
+	sybils := threat.MostSybils * c.expected
 	switch {
 	case c.homes%homesAtOnce != 0:
-	case c.answered >= max(rpc.Plenty*c.expected, sybils+deviations*math.Sqrt(sybils)):
+	case c.answered >= max(threat.Plenty*c.expected, sybils+deviations*math.Sqrt(sybils)):
 		c.vouch(linked*min(c.answered/c.expected, 1), countedFor)
 	case c.homes < maxHomes:
 		c.pingHomes()

@@ -7,6 +7,7 @@
 package light
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -55,8 +57,9 @@ type Guide struct {
 	link Link
 
 	entrances []*entrance
-	// answered are the given ones that ever have.
+	// answered are the given ones that have ever said how large the network is, and claimed is the most that any has.
 	answered []identity.Key
+	claimed  float64
 	// met are the replicas that have answered since a lookup last ended.
 	met []wire.Contact
 	// turnedOver is when a remembered entrance last lost its place by lot.
@@ -65,6 +68,8 @@ type Guide struct {
 	vouchedSize float64
 	vouched     time.Time
 	standsFor   time.Duration
+	// vouchedLate says that the voucher took longer to answer than lookups wait.
+	vouchedLate bool
 	// counted is when the last census began.
 	counted time.Time
 	// heard is when anyone last answered. refusals is by how many the entrances that refuse our clock lead.
@@ -148,19 +153,31 @@ func (g *Guide) shuffled() []*entrance {
 	return env.Draw(g.env.Rand, usable, len(usable))
 }
 
-// Doubt returns the size of network that every lookup must see signs of. A newcomer's doubt ends once it has lists, and
-// a light client's never does. Only a voucher or a census can tell it that the size in its link is out of date.
-func (g *Guide) Doubt() membership.Doubt {
-	if g.MissesGiven() {
-		return membership.Doubt{Least: math.MaxInt}
+// View returns the client's. A newcomer's doubt ends once it has lists, and a light client's never does. Only a voucher
+// or a census can tell it that the size in its link is out of date.
+func (g *Guide) View() (v view.View) {
+	switch {
+	case g.MissesGiven():
+		v = view.View{Lists: view.Missing, Trust: view.Short, Least: math.MaxInt}
+	case g.Unvouched():
+		v = membership.WithoutLists(g.linkSize())
+	default:
+		v = membership.WithoutLists(g.vouchedSize * vouchedShare)
+		v.Least, v.LeastToDeny = 0, 0
+		if v.Size == 0 && g.vouchedLate { // A lookup may then be over before that voucher has named the members.
+			v = membership.WithoutLists(g.vouchedSize)
+		}
 	}
-	if g.Unvouched() {
-		return membership.DoubtWithoutLists(float64(g.link.Members))
+	v.Expects, v.Answered = true, g.ep.GotThrough
+	if g.ep.Shunned() {
+		v.Link = view.Shunned
 	}
-	doubt := membership.DoubtWithoutLists(g.vouchedSize * vouchedShare)
-	doubt.Least = 0
-	return doubt
+	return v
 }
+
+// linkSize returns the count in the link. Without one it is the largest that a given peer has spoken of, since that
+// peer may be the only honest one, and too slow for the next lookup. One that boasts could as well have stayed silent.
+func (g *Guide) linkSize() float64 { return cmp.Or(float64(g.link.Members), g.claimed) }
 
 // MissesGiven reports whether a client without a count has yet to hear a peer that it was given, who may be the only
 // honest one. One that remembers others from a settled lookup has been in the network.
@@ -169,10 +186,11 @@ func (g *Guide) MissesGiven() bool {
 	if g.link.Members > 0 || !g.Unvouched() || remembers {
 		return false
 	}
-	return slices.ContainsFunc(g.entrances, func(e *entrance) bool {
-		return !slices.Contains(g.answered, e.Key) && !slices.Contains(g.link.Vouchers, e.Key)
-	})
+	return slices.ContainsFunc(g.entrances, func(e *entrance) bool { return !slices.Contains(g.answered, e.Key) })
 }
+
+// KnowsOfNoMember reports whether the link and the given peers speak of none but a founder, who cannot serve alone.
+func (g *Guide) KnowsOfNoMember() bool { return g.Unvouched() && g.linkSize() <= 1 }
 
 // Unvouched reports whether nothing has lately shown that some entrance is honest.
 func (g *Guide) Unvouched() bool { return g.env.Since(g.vouched) > g.standsFor }
@@ -181,17 +199,8 @@ func (g *Guide) vouch(size float64, standsFor time.Duration) {
 	g.vouchedSize, g.vouched, g.standsFor = size, g.env.Now(), standsFor
 }
 
-// CutOff reports whether no request since the given time has had a prompt reply.
-func (g *Guide) CutOff(since time.Time) bool { return g.ep.GotThrough.Before(since) }
-
 // Hail does nothing, since nobody calls on a light client.
 func (g *Guide) Hail() {}
-
-// Listless is always true.
-func (g *Guide) Listless() bool { return true }
-
-// Misled is always false, since a light client holds nothing.
-func (g *Guide) Misled() bool { return false }
 
 // OutOfReach is 0, for want of a list to tell by.
 func (g *Guide) OutOfReach() float64 { return 0 }
@@ -227,12 +236,14 @@ func (g *Guide) Replied(from wire.Contact, reply *wire.Packet) {
 	}
 	g.refusals = max(g.refusals-1, 0)
 	g.ep.Families.Working[wire.IPOf(from.Addr)] = true
-	g.gauge(from)
+	late := g.gauge(from)
 	switch body := reply.Body.(type) {
 	case *wire.Found:
 		if body.Size > 0 && slices.Contains(g.link.Vouchers, from.Key) {
 			g.vouch(float64(body.Size), vouchedFor)
+			g.vouchedLate = late
 		}
+		g.noteClaim(from, float64(body.Size))
 	case *wire.Answer:
 		if body.Replica && len(g.met) < membership.HomeSize {
 			g.met = append(g.met, from)
@@ -241,18 +252,27 @@ func (g *Guide) Replied(from wire.Contact, reply *wire.Packet) {
 }
 
 // gauge times the replies of entrances, in place of polls. Nobody has named those in this lookup, so liars have only
-// their share.
-func (g *Guide) gauge(from wire.Contact) {
+// their share. It reports whether this one was late.
+func (g *Guide) gauge(from wire.Contact) (late bool) {
 	for _, e := range g.entrances {
 		if !e.is(from) {
 			continue
 		}
+		late = e.tries == 0 || g.env.Since(e.asked) > g.ep.Gauge.Patience()
 		if e.tries == 1 { // Otherwise there is no telling which request it answers.
 			g.ep.Gauge.End(g.ep.Gauge.Begin(), g.env.Since(e.asked))
 		}
 		e.tries = 0
-		if e.given && !slices.Contains(g.answered, e.Key) {
-			g.answered = append(g.answered, e.Key)
-		}
+	}
+	return late
+}
+
+func (g *Guide) noteClaim(from wire.Contact, size float64) {
+	if !slices.ContainsFunc(g.entrances, func(e *entrance) bool { return e.given && e.is(from) }) {
+		return
+	}
+	g.claimed = max(g.claimed, size)
+	if !slices.Contains(g.answered, from.Key) {
+		g.answered = append(g.answered, from.Key)
 	}
 }

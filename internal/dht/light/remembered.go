@@ -31,6 +31,9 @@ func (g *Guide) Ended(sound bool) (changed bool) {
 	if !sound {
 		return false
 	}
+	if g.Unvouched() {
+		g.link.Members = int(g.linkSize()) // The lookup has borne it out, so no later boast counts.
+	}
 	for _, c := range env.Draw(g.env.Rand, met, metEach) {
 		known := slices.ContainsFunc(g.entrances, func(e *entrance) bool { return e.is(c) })
 		if !known && g.makeRoom() {
@@ -71,7 +74,7 @@ func (g *Guide) makeRoom() bool {
 // Entry returns the remembered entrances, as they are on disk. The network's size comes first, for a client
 // whose network file names only founders. It would otherwise have nothing to hold the others to once those are gone.
 func (g *Guide) Entry() disk.Entry {
-	contacts := binary.BigEndian.AppendUint32(nil, uint32(cmp.Or(g.vouchedSize, float64(g.link.Members))))
+	contacts := binary.BigEndian.AppendUint32(nil, uint32(cmp.Or(g.vouchedSize, g.linkSize())))
 	for _, e := range g.entrances {
 		if !e.given {
 			contacts = e.Append(contacts)

@@ -18,30 +18,32 @@ import (
 // Members who have lapsed count against the network that they were part of. If that was much larger,
 // a crowd that is there and one that has gone need a proof each. A peer that was not there to count them cannot tell
 // how large it was. So it takes the lapsed for a crowd only if half of a lookup's listers do.
-func (l *Lookup) askForProof(lister *Peer) {
-	now, size := l.Env.Now(), l.Size()
-	lately, counted := l.Directory.LatelySize()
-	counts := l.lists.votes(func(f *wire.Found) int { return int(f.Count) })
+func (d *discovery) askForProof(lister *Peer) {
+	now, size := d.Env.Now(), d.size()
+	lately, counted := d.Directory.LatelySize()
+	counts := d.lists.counts()
 	if denials, _ := slices.BinarySearch(counts, routing.CrowdCount+1); !counted && len(counts)-denials < routing.Paths/2 {
-		l.askForStretch(lister, size, now)
+		d.askForStretch(lister, size, now)
 		return
 	}
-	if lately > l.Directory.Size() && lately > size {
-		l.askForStretch(lister, size, now)
+	if lately > d.Directory.Size() && lately > size {
+		d.askForStretch(lister, size, now)
 		size = lately
 	}
-	l.askForStretch(lister, size, now.Add(-membership.CrowdLingers))
+	d.askForStretch(lister, size, now.Add(-membership.CrowdLingers))
 }
 
 // askForStretch asks for a crowd of members who were live at some time since then, in a network of the given size.
-func (l *Lookup) askForStretch(lister *Peer, size float64, then time.Time) {
-	if l.crowded {
+func (d *discovery) askForStretch(lister *Peer, size float64, then time.Time) {
+	if d.crowded {
 		return
 	}
-	stretch := routing.Stretch(l.Env, keyspace.Ball{Centre: l.plan.Point, Radius: keyspace.Radius(membership.HomeSize, size)}, size)
-	l.listing.Ask(lister.Contact, &wire.Sync{Range: stretch, Lapsed: true}, l.patience(lister), func(reply *wire.Packet, _ bool) {
-		if synced, ok := rpc.BodyOf[*wire.Synced](reply); ok && !l.crowded && proves(l.Env, stretch, then, synced.Announcements) {
-			l.foundCrowd()
+	stretch := routing.Stretch(d.Env, d.ballOf(membership.HomeSize, size), size)
+	sync := &wire.Sync{Range: stretch, Lapsed: true}
+	d.requests.Ask(lister.Contact, sync, d.timeout(lister), func(reply *wire.Packet, _ bool) {
+		synced, ok := rpc.BodyOf[*wire.Synced](reply)
+		if ok && !d.crowded && proves(d.Env, stretch, then, synced.Announcements) {
+			d.foundCrowd()
 		}
 	})
 }
@@ -63,66 +65,129 @@ func proves(e *env.Env, stretch keyspace.Range, then time.Time, shown []wire.Ann
 	return true
 }
 
-func (l *Lookup) foundCrowd() {
-	if l.crowded = true; l.plan.Crowded != nil {
-		l.plan.Crowded()
+func (d *discovery) foundCrowd() {
+	d.crowded = true
+	if d.plan.Redirect != nil {
+		d.plan.Redirect()
 	}
 }
 
 // maxCanvass is the largest crowd that a publisher asks in full.
 const maxCanvass = 1024
 
-// Canvassed reports whether all of a crowded home have been asked, and not only a sample.
-func (l *Lookup) Canvassed() bool { return l.canvassed }
-
 // canvass has a publisher ask all of a crowd, if most of its sample are silent and its own list has the rest. Nothing less shows
 // which of them are reachable. Asking would not help against a crowd that answers, since that is among the closest reachable members.
-func (l *Lookup) canvass() {
-	silent := len(slices.DeleteFunc(slices.Clone(l.members), (*Peer).Replied))
-	if !l.crowded || l.canvassed || !l.lists.ofAge || 2*silent <= len(l.members) || l.plan.Enough(l) {
+func (d *discovery) canvass() {
+	silent := len(d.members) - count(d.members, (*Peer).Replied)
+	if d.canvassed || !d.lists.ofAge || 2*silent <= len(d.members) {
 		return
 	}
-	found := l.Directory.List(l.plan.find(0, l.Directory.Size()), l.Endpoint.Families, maxCanvass)
-	if l.canvassed = found.Whole && found.Count <= maxCanvass; l.canvassed {
-		l.lists.take(l.plan.Point, &list{Found: found}, l.trail.newPath())
+	found := d.Directory.List(d.find(0, false), d.Endpoint.Families, maxCanvass)
+	d.canvassed = found.Whole && found.Count <= maxCanvass
+	if d.canvassed {
+		d.lists.take(d.plan.Point, &list{Found: found}, d.newPath())
 	}
 }
 
-// Unheard returns the members of the home who were asked the question, and have answered at none of their addresses.
-func (l *Lookup) Unheard() (unheard []*Peer) {
-	home := l.home()
-	for _, p := range l.Members() {
-		counted := slices.ContainsFunc(unheard, func(other *Peer) bool { return other.Contact.Key == p.Contact.Key })
-		if p.Outcome < Lied && home.Has(p.Contact.Position) && !counted {
-			unheard = append(unheard, p)
+// LonersUnheard reports whether most of the members who stand apart from a Sybil cluster have yet to answer. A packed
+// cluster leaves the honest replicas alone in their cells, so they are known although it is too old to have elders.
+func (l *Lookup) LonersUnheard() bool {
+	home := l.discovery.home()
+	cellOf := func(p *Peer) keyspace.Distance {
+		return home.Centre.To(p.Contact.Position) / (home.Radius/membership.HomeSize + 1)
+	}
+	alone := func(p *Peer) bool {
+		beside := func(other *Peer) bool { return cellOf(other) == cellOf(p) }
+		return home.Has(p.Contact.Position) && countIDs(l.members, beside) < routing.SurelyNamed
+	}
+	unheard := count(l.Unheard(), alone)
+	return unheard >= routing.SurelyNamed && 2*unheard > countIDs(l.members, alone)
+}
+
+// maxElders is the most that a home can have before a crowd counts as having grown old in it. A list has room for
+// half as many. Beyond that, an elder is in no more lists than the liars' accomplices are.
+const maxElders = 2 * membership.HomeSize
+
+// Elders are the members of a home who are not junior. If a crowd has only just arrived, they are the home as it was
+// before, and hold its keys while those are being copied elsewhere.
+type Elders struct {
+	// Known says that the listers have been heard.
+	Known bool
+	// Members is empty once the crowd is no longer junior.
+	Members []wire.Contact
+	// Voters are those of them who can be trusted with the order of any key's owners. A dense home has none.
+	Voters []wire.Contact
+}
+
+// Elders finds those of a point's replica set.
+func (f Finder) Elders(job *rpc.Job, point keyspace.Point, done func(Elders)) (l *Lookup) {
+	// The first few lists are the liars', who know of no elders.
+	heardOut := func(l *Lookup) bool {
+		return 2*count(l.probes, (*Peer).gaveAnswer) >= len(l.probes) || l.sample().probesAnswer()
+	}
+	l = f.Start(job, Plan{Point: point, elders: true, Enough: heardOut, Done: func(settled bool) {
+		d := &l.discovery
+		counts := d.lists.counts()
+		elders := Elders{Known: settled && len(counts) > 0}
+		if elders.Known && d.lists.count() <= maxElders {
+			elders.Members = d.likelyElders()
+			// Liars would pass their cluster off as the elders, so it takes three quarters of the lists.
+			if routing.Readers.Capacity(counts[len(counts)*3/4]) == routing.AnyNumber {
+				elders.Voters = contactsOf(d.lists.named, d.agreed)
+			}
+		}
+		done(elders)
+	}})
+	return l
+}
+
+// ExpectElders says that Include will be called, so that a lookup which lacks nothing else need not retry meanwhile.
+func (l *Lookup) ExpectElders() { l.eldersDue = true }
+
+// Include puts the question to the elders that have not been asked. Liars' lists may have used up the sample.
+func (l *Lookup) Include(elders Elders) {
+	if l.over {
+		return
+	}
+	l.eldersDue = false
+	step := l.newPath()
+	for _, step.Contact = range elders.Members {
+		p := l.discovery.lists.peerFor(l.plan.Point, step)
+		p.namers, p.elder = p.namers+1, true
+		if p.Outcome == Unasked && l.Env.HasWorked(p.Contact.ID) {
+			l.asker.ask(p, l.timeout(nil))
 		}
 	}
-	return unheard
+	l.elders = countIDs(l.members, func(p *Peer) bool { return p.elder })
+	l.advance()
 }
 
-// A vigil is a reader's wait for the holders of a home whose crowd has answered. It takes the place of the last
-// phase, which would ask hundreds more of the crowd and fill the reader's uplink.
-type vigil struct {
-	tries int
-	next  time.Time
-}
-
-// crowdHasAnswered reports whether a reader has a quorum of a crowded home, and so lacks only particular members.
-func (l *Lookup) crowdHasAnswered() bool {
-	return l.crowded && l.plan.Fetched != nil && len(l.Replicas()) >= Quorum
-}
-
-// awaitHolders asks the unheard again, at growing intervals, and once through other members.
-func (l *Lookup) awaitHolders() {
-	v, now, patience := &l.vigil, l.Env.Now(), l.Endpoint.Gauge.Patience()
-	l.Env.Reset(&l.last.timer, patience/4)
-	if now.Before(v.next) || !l.Endpoint.MayRetry(l.job, false) {
-		return
+// askOthersForElders is for a peer whose own list has none. It may have fetched that list since the crowd came.
+func (d *discovery) askOthersForElders() {
+	if d.plan.elders && d.lists.ofAge && d.lists.count() > maxElders {
+		d.lists.ofAge = false
+		d.follow(d.Directory.Spare(d.plan.Point))
 	}
-	v.tries++
-	v.next = now.Add(time.Duration(v.tries) * patience)
-	l.askAgain()
-	if v.tries == minRounds {
-		l.fetch()
+}
+
+// agreed reports whether p is in our own list if that is of age, and otherwise in most lists.
+func (d *discovery) agreed(p *Peer) bool {
+	if d.lists.ofAge {
+		return d.inOwnList(p)
 	}
+	return d.mostName(p)
+}
+
+// likelyElders makes the agreed ones up to the median list's count, with the names that come next and are in over a
+// quarter of the lists. No name is in most of them if half of the listers lie, and few are if each list is a sample.
+func (d *discovery) likelyElders() (contacts []wire.Contact) {
+	named, count := slices.Clone(d.lists.named), d.lists.count()
+	slices.SortStableFunc(named, func(a, b *Peer) int { return b.namers - a.namers })
+	for i, p := range named {
+		likely := i < count && 4*p.namers > len(d.lists.all)
+		if likely || d.agreed(p) {
+			contacts = append(contacts, p.Contact)
+		}
+	}
+	return contacts
 }

@@ -4,13 +4,17 @@ import (
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-// The reader could time out here, at the cost of about 1% of the lookups of absent keys where Sybils keep silent.
-func TestElevenLiarsCannotDenyAKeyWhoseHonestHoldersAreAllSilent(t *testing.T) {
-	s := newScene()
-	s.assumePolls(10)
-	serve(s.members[11:24], rpctest.Silent)
-	knownbug.Shows(t, "eleven-deny", s.look().Whole(), "their word that the key has nothing was taken")
+// Eleven honest replicas beside silent Sybils and churn look just like eleven liars beside silenced holders. To ask for
+// twelve would make 1% of the lookups of absent keys time out where Sybils keep silent.
+func TestItTakesElevenAnswersToSayThatAKeyHasNothing(t *testing.T) {
+	for answering, want := range map[int]bool{10: false, 11: true} {
+		s := newScene()
+		s.assumePolls(10)
+		serve(s.members[answering:24], rpctest.Silent)
+		if r := s.look(); !r.settled || r.Whole() != want {
+			t.Errorf("with %d answers, settled is %t and whole %t", answering, r.settled, r.Whole())
+		}
+	}
 }

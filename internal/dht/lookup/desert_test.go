@@ -55,7 +55,7 @@ func TestKnownLiarsCannotMakeADeadHomeLookBusy(t *testing.T) {
 	for _, liar := range slices.Concat(s.listers[4:], s.spares) {
 		liar.Serve, s.liars = rpctest.Always(listOf(named)), append(s.liars, liar.Position)
 	}
-	if r := s.look(); !r.settled || r.took >= lastPhaseEnd {
+	if r := s.look(); !r.settled || r.took >= readDeadline {
 		t.Errorf("after %v settled is %v", r.took, r.settled)
 	}
 }

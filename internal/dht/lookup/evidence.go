@@ -3,137 +3,176 @@ package lookup
 import (
 	"cmp"
 	"slices"
+	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/census"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// This file decides whose answers count, and whether there are enough of them.
+// The evidence of a lookup is all that its verdict depends on. It is plain data, which a test can write down.
+type evidence struct {
+	replicaSet
+	sample
+	goal Goal
+	// enough says that the caller has what it needs beyond that.
+	enough bool
+	// majority is that of the replica set, which in a small network is everyone.
+	majority int
+	// listed is the ball with a replica set's worth of listed members, whether they answer or not.
+	listed keyspace.Ball
+	// crowded says that a Sybil cluster has been proved. elders counts the members from before it, if any are known.
+	crowded bool
+	elders  int
+	// shown are those who are no replicas and have sent a record all the same, or have had one fetched from them.
+	shown []keyspace.Point
+	// liars are those of them and of the members whose word is worth nothing.
+	liars    []keyspace.Point
+	sources  []*source
+	crossing crossing
+	// view is the peer's, with the least trust that it has had since the lookup took its route.
+	view view.View
+	self keyspace.Point
+	// isCutOff says that the rest of the network may have moved on without the peer. A link that has just come back does
+	// not make up for that until the silent have been asked over it.
+	isCutOff bool
+	// sparse says that a newcomer has found too few members for the network that it expects, and awaitsGuide that a
+	// bootstrap peer may yet show it more.
+	sparse, awaitsGuide bool
+	counted
+	// empty says that most who have answered have nothing, or that the Plan expects nothing. whole is as in a Plan.
+	empty, whole bool
+	// called is when the silent were last asked.
+	called time.Time
+	// The keys are as in a Finder.
+	vouchers []identity.Key
+	// inRound says that the latest round has time left, and overdue that the lookup has none.
+	inRound, overdue bool
+}
 
-// Quorate reports whether the lookup has heard all that it needs in the ordinary way.
-func (l *Lookup) Quorate() bool {
-	if l.plan.Question == nil {
-		return len(l.lists.all) > 0 && l.plan.Enough(l)
+// counted says whether the peer can take a census, and has the one that stands for a lookup, if any.
+type counted struct {
+	countable bool
+	census    census.Count
+	// countedLately says that one has been taken within its lifetime, and has shown no split.
+	countedLately bool
+	// listIsDue says that the peer can take one as soon as it has its list.
+	listIsDue bool
+}
+
+// count stays as it was once l is over, since a later census knows nothing of its time.
+func (l *Lookup) count() counted {
+	if l.counted != nil {
+		return *l.counted
 	}
-	return l.anyEvidence() && len(l.inHome((*Peer).inQuorum)) >= l.quorum() && l.plan.Enough(l)
+	lately := !l.Census.Count(l.began.Add(-census.Lifetime)).MayBeSplit(l.Size())
+	listIsDue := l.Census != nil && l.View().Lists == view.Missing
+	return counted{l.Census.Possible(l.began), l.Census.Count(l.began), lately, listIsDue}
 }
 
-// quorum is how many replicas must be heard. That is a majority, except where much of the network is gone.
-// A home that answers no worse than the controls then has nothing more to give.
-func (l *Lookup) quorum() int {
-	if rate := answerRate(l.trail.controls); l.last.round > 0 && rate >= rpc.Plenty {
-		return min(l.majority(), int(max(usualShare*rate, rpc.Plenty)*membership.HomeSize)+1)
+// A replicaSet is the members who were asked the question, and where they must stand to count.
+type replicaSet struct {
+	members members
+	// home is where HomeSize members are expected, and reach is how far from its centre members are asked.
+	home        keyspace.Ball
+	reach       keyspace.Distance
+	subnetLimit int
+}
+
+// evidence gathers that of l, but for asking the caller whether it has enough.
+func (l *Lookup) evidence() evidence {
+	d, a := &l.discovery, &l.asker
+	e := evidence{
+		replicaSet: d.replicaSet(), sample: l.sample(), goal: l.plan.Goal,
+		listed: d.listedHome(), crowded: d.crowded, elders: l.elders,
+		shown: a.shown, sources: a.sources, crossing: a.crossing,
+		inRound: l.pause.Running(), overdue: !l.deadline.Running(),
+		view: l.View(), self: l.Env.Self.Position, sparse: d.sparse(), awaitsGuide: d.guidance.pending,
+		vouchers: l.Vouchers, counted: l.count(), whole: l.plan.Whole, called: l.called,
 	}
-	return l.majority()
-}
-
-// majority is that of the home, which in a small network is everyone. It goes by the largest size that
-// anyone gives, since our own list may be an island of Sybils. A liar gains only a last phase by that.
-func (l *Lookup) majority() int {
-	size := l.Size()
-	for _, list := range l.lists.all {
-		size = max(size, float64(list.Size))
+	e.empty = l.plan.Empty || 2*count(e.members, func(p *Peer) bool { return p.hasPage }) < e.members.answered()
+	e.view.Trust, e.isCutOff = d.trust, l.cutOff || e.view.CutOff(l.began)
+	// It goes by the largest size that anyone gives, since our own list may be an island of Sybils. A liar gains only
+	// some retries by that.
+	e.majority = min(cmp.Or(l.plan.Quorum, Quorum), int(max(e.size, d.lists.largestSize())/2+1))
+	for _, p := range l.members {
+		if l.discredited(p.Contact.Position) {
+			e.liars = append(e.liars, p.Contact.Position)
+		}
+		if !p.Replied() {
+			p.missed, p.tracked = l.Directory.Misses(p.Contact.Position)
+			p.listed = d.isMember(p)
+		}
 	}
-	return min(cmp.Or(l.plan.Quorum, Quorum), int(size/2+1))
+	for _, position := range a.shown {
+		if l.discredited(position) {
+			e.liars = append(e.liars, position)
+		}
+	}
+	return e
 }
 
-// Near reports whether p stands within the reach that a lookup has before its last phase.
-func (l *Lookup) Near(p *Peer) bool { return l.near().Has(p.Contact.Position) }
-
-func (l *Lookup) near() keyspace.Ball {
-	return keyspace.Ball{Centre: l.plan.Point, Radius: l.home().Radius.Times(maxReach)}
+// discredited reports whether a member's word is worth nothing. Our own is worth no more than that of those whom we
+// have copied from.
+func (r *run) discredited(position keyspace.Point) bool {
+	misled := position == r.Env.Self.Position && r.View().Holding == view.Misled
+	return misled || r.Directory.Liar(position)
 }
 
-// Replicas returns the members whose answers count.
-func (l *Lookup) Replicas() []*Peer { return l.appendInHome(make([]*Peer, 0, usualHome), isReplica) }
+func (l *Lookup) sample() sample {
+	ep, g := l.Endpoint, &l.Endpoint.Gauge
+	s := sample{
+		trail: &l.trail, effort: l.effort, began: l.began, now: l.Env.Now(),
+		size: l.Size(), ofAge: l.discovery.lists.ofAge,
+		polls: polls{
+			response: g.ResponseRate(), alive: g.AliveRate(), steady: g.SteadyRate(),
+			usualSinceStart: g.UsualSince(l.firstPoll), someLate: g.SomeLate(), someLateNow: g.SomeLateNow(),
+			warned: ep.Warnings.Some(l.Env.Now()), prompt: ep.Prompt(), strained: ep.Strained(),
+			overloaded: ep.Overload() != rpc.None,
+		},
+	}
+	s.polls.usual = g.UsualRate()
+	s.polls.latest, s.polls.made = g.Latest()
+	return s
+}
 
-func isReplica(p *Peer) bool { return p.Replica }
+// near returns the ball within which members count before any retries.
+func near(home keyspace.Ball) keyspace.Ball {
+	return keyspace.Ball{Centre: home.Centre, Radius: home.Radius.Times(maxReach)}
+}
 
 // usualHome is more members than a lookup usually asks.
 const usualHome = 32
 
-// inHome returns the members of one kind that stand in the home, within the subnet limit.
-// Liars' lists can have others asked before the honest lists are in.
-func (l *Lookup) inHome(wanted func(*Peer) bool) []*Peer {
-	return l.appendInHome(make([]*Peer, 0, usualHome), wanted) // This is inlined, so they stay on the stack.
+// where returns the members of one kind that stand within reach, and within the subnet limit. Liars' lists can have
+// others asked before the honest lists are in.
+func (s replicaSet) where(wanted func(*Peer) bool) []*Peer {
+	return s.appendWhere(make([]*Peer, 0, usualHome), wanted) // This is inlined, so they can stay on the stack.
 }
 
-func (l *Lookup) appendInHome(members []*Peer, wanted func(*Peer) bool) []*Peer {
+func (s replicaSet) appendWhere(found []*Peer, wanted func(*Peer) bool) []*Peer {
 	var subnets network.SubnetCount
-	reach := l.reach()
-	for _, p := range l.members {
-		if wanted(p) && l.plan.Point.To(p.Contact.Position) <= reach && subnets.Admit(p.Contact.Addr, l.Env.Rules.SubnetLimit) {
-			members = append(members, p)
+	for _, p := range s.members {
+		within := wanted(p) && s.home.Centre.To(p.Contact.Position) <= s.reach
+		if within && (p.soleInSubnet || subnets.Admit(p.Contact.Addr, s.subnetLimit)) {
+			found = append(found, p)
 		}
 	}
-	return members
+	return found
 }
 
-// anyEvidence reports whether anyone who holds the key has been heard: a replica, or a peer that has shown a record and is not catching up.
-// Known liars are still asked, but a lookup would rather time out than end on their word alone.
-//
-// A peer far outside the home may have kept a copy from long ago. That is the best to be had if the home is dead,
-// and so it counts only while there is no sign that the home, or the way to it, is merely overloaded.
-func (l *Lookup) anyEvidence() bool {
-	if l.sparse() {
-		return false
-	}
-	near := l.near()
-	credible := func(position keyspace.Point) bool {
-		if position == l.Env.Self.Position && l.cutOff() {
-			return false
-		}
-		return !l.discredited(position) && (near.Has(position) || !l.homeMayBeOverloaded())
-	}
-	return slices.ContainsFunc(l.shown, credible) || slices.ContainsFunc(l.Replicas(), func(p *Peer) bool { return credible(p.Contact.Position) })
+func (s replicaSet) count(wanted func(*Peer) bool) int { return len(s.where(wanted)) }
+
+func (s replicaSet) countNear(wanted func(*Peer) bool) int {
+	return s.count(func(p *Peer) bool { return near(s.home).Has(p.Contact.Position) && wanted(p) })
 }
 
-// noteShown takes the answer of a member that is no replica. One that is catching up may be on a disk of any age, so it can only correct others.
-func (l *Lookup) noteShown(position keyspace.Point, answer *wire.Answer) {
-	if len(answer.Records) > 0 && !answer.Filling {
-		l.shown = append(l.shown, position)
-	}
-}
+// vouched takes most of the replicas to be false, so that a few liars cannot speak for them.
+func (s replicaSet) vouched() bool { return 2*s.count((*Peer).vouches) >= s.count(isReplica) }
 
-// cutOff reports whether the peer's own word is worthless, since the rest of the network may have moved on without it.
-// A link that has just come back does not make up for that until the silent have been asked over it.
-func (l *Lookup) cutOff() bool { return l.last.cutOff || l.Link != nil && l.Link.CutOff(l.began) }
+func (e *evidence) age() time.Duration { return e.now.Sub(e.began) }
 
-// discredited reports whether a member's word is worth nothing. Our own is worth no more than that of those whom we have copied from.
-func (l *Lookup) discredited(position keyspace.Point) bool {
-	return l.Directory.Liar(position) || position == l.Env.Self.Position && l.Link != nil && l.Link.Misled()
-}
-
-// homeMayBeOverloaded reports whether the home's holders may be there, and unheard only for the load on them or on us.
-// A full uplink drops the polls that would show it. All that shows is that no reply is prompt.
-func (l *Lookup) homeMayBeOverloaded() bool {
-	return l.MayBeSlow() || l.cutOff() || l.Endpoint.Overload() != rpc.None || l.homeIsBusy() || l.awaitsBridge()
-}
-
-// homeIsBusy reports whether members who may have a newer version than the far copies have said that they are busy.
-// One is enough, unless the rest of the home is known to be dead. It then gets all of the lookup's time, and after that
-// it takes more than the Sybils' share, or one liar could hide a last survivor for ever.
-//
-// After a disaster the Sybils are most of every home, and the last holders stand far out. It then takes Plenty.
-func (l *Lookup) homeIsBusy() bool {
-	if l.last.deadline.Running() || !l.homeHasDied() {
-		return l.busyIn(l.near()) > 0
-	}
-	share := sybilShare
-	if l.Endpoint.Gauge.AliveRate() < rpc.Plenty {
-		share = rpc.Plenty
-	}
-	return l.busyIn(l.near()) >= l.quorum() || float64(l.busyIn(l.home())) >= share*membership.HomeSize
-}
-
-func (l *Lookup) busyIn(ball keyspace.Ball) (n int) {
-	for _, p := range l.members {
-		if p.busy && ball.Has(p.Contact.Position) {
-			n++
-		}
-	}
-	return n
-}
+func (e *evidence) isLiar(position keyspace.Point) bool { return slices.Contains(e.liars, position) }

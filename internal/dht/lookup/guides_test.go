@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func TestAGuideWhoBoastsAndFallsSilentCostsALookupThreeSeconds(t *testing.T) {
 
 func TestASilentGuideIsNotWaitedForWhereTheHomeIsAsDenseAsItSaid(t *testing.T) {
 	s := newScene()
-	s.link = &newcomer{membership.Doubt{Size: size}}
+	s.link = &newcomer{view.View{Size: size, Trust: view.Likely}}
 	gone, _ := s.addGuide(size)
 	gone.Serve = rpctest.Silent
 	if r := s.look(); !r.settled || r.took > patience {
@@ -84,7 +85,7 @@ func TestALookupTimesOutWhileAGuideIsAwaited(t *testing.T) {
 	s.amongSybils()
 	parted, _ := s.addGuide(0)
 	parted.Serve, s.guides[0].Awaited = rpctest.Silent, true
-	if r := s.look(); r.settled || r.took > lastPhaseEnd+patience {
+	if r := s.look(); r.settled || r.took > readDeadline+patience {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 }

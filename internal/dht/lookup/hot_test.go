@@ -45,11 +45,19 @@ func TestSybilsFromFarAroundAGroupOfCachesAreNoQuorumOfIt(t *testing.T) {
 		sybils = append(sybils, s.Add(point^keyspace.Point(home.Radius/membership.HomeSize*5*(i+1))))
 	}
 	serve(sybils, rpctest.Always(&wire.Answer{Replica: true}))
-	among := Plan{Retry: func(round int) bool { return round < 3 }}
-	if r := s.lookWith(partial{s, sybils}, among); r.settled {
+	among := func() Plan {
+		rounds := 0
+		return Plan{Goal: ReadCaches, Retry: func(tiebreak bool) bool {
+			if !tiebreak {
+				rounds++
+			}
+			return !tiebreak && rounds <= 3
+		}}
+	}
+	if r := s.lookWith(partial{s, sybils}, among()); r.settled {
 		t.Errorf("it settled on %d Sybils alone", r.heard(sybils))
 	}
-	if r := s.lookWith(partial{s, s.members}, among); !r.settled {
+	if r := s.lookWith(partial{s, s.members}, among()); !r.settled {
 		t.Error("it did not settle on a whole group")
 	}
 }
@@ -74,12 +82,12 @@ func TestANewcomerDoesNotAskTheHoldersOfAHotKeyForLists(t *testing.T) {
 			q.Reply(&wire.Answer{Advice: advice})
 		}
 	})
-	r := s.lookWith(referred{s}, Plan{Hot: func(wire.Advice) {}})
-	if !r.settled || !r.diverted || lists > 0 {
-		t.Errorf("settled is %t, diverted is %t, and the holders were asked for %d lists", r.settled, r.diverted, lists)
+	r := s.lookWith(referred{s}, Plan{Hot: new(wire.Choice), Redirect: func() {}})
+	if !r.settled || !r.Advice().Hot() || lists > 0 {
+		t.Errorf("settled is %t, diverted is %t, and the holders were asked for %d lists", r.settled, r.Advice().Hot(), lists)
 	}
-	holders := slices.DeleteFunc(r.Advisers(), func(c wire.Contact) bool { return !slices.Contains(rpctest.Contacts(s.members), c) })
-	if len(r.Advisers()) < 8 || len(holders) > enoughAdvice-8 {
-		t.Errorf("of the %d who are to be asked about the caches, %d are holders", len(r.Advisers()), len(holders))
+	holders := slices.DeleteFunc(r.advisers(), func(c wire.Contact) bool { return !slices.Contains(rpctest.Contacts(s.members), c) })
+	if len(r.advisers()) < 8 || len(holders) > enoughAdvice-8 {
+		t.Errorf("of the %d who are to be asked about the caches, %d are holders", len(r.advisers()), len(holders))
 	}
 }

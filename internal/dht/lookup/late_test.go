@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -14,14 +15,14 @@ import (
 // delayHonest has all but the Sybils answer late from now on, polls too, and returns those that it has delayed.
 func (s *scene) delayHonest(lag time.Duration) (honest []*rpctest.Node) {
 	for _, node := range slices.Concat(s.members, s.beyond, s.listers, s.spares) {
-		if s.Rand.Float64() >= sybilMembers {
+		if s.Rand.Float64() >= threat.SybilMembers {
 			node.Lag, honest = lag, append(honest, node)
 		}
 	}
 	gauge := &s.us.Endpoint.Gauge
 	s.us.Endpoint.Resample = func() {
 		sample, took := gauge.Begin(), rpctest.RoundTrip
-		if s.Rand.Float64() >= sybilMembers {
+		if s.Rand.Float64() >= threat.SybilMembers {
 			took += lag
 		}
 		s.us.Env.After(took, func() { gauge.End(sample, took) })
@@ -37,7 +38,7 @@ func TestHonestPeersWhoAreSuddenlyLateAreNotTakenForDeadBesideAMinorityOfSybils(
 		s.assumePolls(9)
 		honest := s.delayHonest(4 * time.Second)
 		if r := s.look(); r.settled && r.heard(honest) == 0 && len(r.Replicas()) < Quorum {
-			t.Errorf("with seed %d, %d Sybils settled the lookup in round %d", seed, len(r.Replicas()), r.last.round)
+			t.Errorf("with seed %d, %d Sybils settled the lookup in round %d", seed, len(r.Replicas()), r.round)
 		}
 	}
 }
@@ -91,7 +92,7 @@ func TestAFewHonestAnswersSpeakForAHomeOnlyInASmallNetwork(t *testing.T) {
 				p.Outcome = Routed
 			}
 		}
-		if asked.beyondSybils(time.Time{}, float64(size)) != want {
+		if (sample{trail: &asked, size: float64(size)}).beyondSybils(time.Time{}) != want {
 			t.Errorf("among %d members, want %t", size, want)
 		}
 	}

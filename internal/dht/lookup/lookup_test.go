@@ -73,16 +73,47 @@ func TestOneHonestListIsEnoughToHearFromHonestMembers(t *testing.T) {
 	}
 }
 
+// The 14 honest samples leave a member out once in 290 times, whatever the liars do.
 func TestAThirdOfTheListersCanAddLittleTimeAndFewRequests(t *testing.T) {
-	const liars = routing.Paths / 3
+	const liars, scenes = routing.Paths / 3, 20
+	unheard := 0
 	for name, lie := range lies {
-		s := newScene()
-		serve(s.listers[:liars], lie(s, s.Scatter(Quorum, home)))
-		r := s.look()
-		if extra := len(r.Members()) - len(s.members); r.heard(s.members) != len(s.members) || extra > liars*ownNames || r.took > patience+rpctest.RoundTrip {
-			t.Errorf("with listers who %s, %d honest members were heard and %d others asked, in %v", name, r.heard(s.members), extra, r.took)
+		for seed := range uint64(scenes) {
+			s := sceneIn(rpctest.New(seed + 1))
+			serve(s.listers[:liars], lie(s, s.Scatter(Quorum, home)))
+			named := s.noteNames(s.listers[liars:])
+			r := s.look()
+			heard, extra := r.heard(s.members), len(r.Members())-len(s.members)
+			missed := func(n *rpctest.Node) bool { return named[n.Contact] && r.heard([]*rpctest.Node{n}) == 0 }
+			if slices.ContainsFunc(s.members, missed) || extra > liars*ownNames || r.took > patience+rpctest.RoundTrip {
+				t.Errorf("with listers who %s, %d of %d honest members were heard and %d others asked, in %v",
+					name, heard, len(named), extra, r.took)
+			}
+			unheard += len(s.members) - heard
 		}
 	}
+	if all := len(lies) * scenes * membership.HomeSize; unheard > all/100 {
+		t.Errorf("%d of %d honest members were not heard", unheard, all)
+	}
+}
+
+// noteNames returns a set that gains each member whom one of listers names.
+func (s *scene) noteNames(listers []*rpctest.Node) map[wire.Contact]bool {
+	named := map[wire.Contact]bool{}
+	for _, lister := range listers {
+		usual := lister.Serve
+		lister.Serve = func(q *rpc.Inquiry) {
+			reply := q.Reply
+			q.Reply = func(body wire.Body) {
+				for _, c := range body.(*wire.Found).Contacts {
+					named[c] = true
+				}
+				reply(body)
+			}
+			usual(q)
+		}
+	}
+	return named
 }
 
 func TestNothingIsSentToAnInventedMemberOrAPrivateAddress(t *testing.T) {
@@ -142,7 +173,7 @@ func TestOneSubnetOrOneKeyCannotMakeAQuorum(t *testing.T) {
 			liar.Serve = rpctest.Always(listOf(lists(s, i)))
 		}
 		serve(s.spares, rpctest.Silent)
-		if r := s.look(); len(r.Replicas()) > s.Rules.SubnetLimit || r.last.round == 0 {
+		if r := s.look(); len(r.Replicas()) > s.Rules.SubnetLimit || r.round == 0 {
 			t.Errorf("one %s counts as %d replicas", name, len(r.Replicas()))
 		}
 	}
@@ -197,7 +228,7 @@ func TestOneSurvivorIsEnoughOnceOthersHaveAnsweredAsUsual(t *testing.T) {
 	s := newScene()
 	serve(slices.Concat(s.members[1:], s.beyond), rpctest.Silent)
 	r := s.look()
-	if !r.settled || r.heard(s.members) != 1 || r.took >= lastPhaseEnd/2 || s.members[1].Asked <= minRounds {
+	if !r.settled || r.heard(s.members) != 1 || r.took >= readDeadline/2 || s.members[1].Asked <= minRounds {
 		t.Errorf("settled is %t after %v, and the silent were asked %d times", r.settled, r.took, s.members[1].Asked)
 	}
 }
@@ -217,7 +248,7 @@ func TestSybilsCannotSettleALookupWhileEveryoneElseIsSlow(t *testing.T) {
 func TestALookupThatHearsNoMemberEndsUnsettledAndInTime(t *testing.T) {
 	s := newScene()
 	serve(slices.Concat(s.members, s.beyond), rpctest.Silent)
-	if r := s.look(); r.settled || r.took != lastPhaseEnd {
+	if r := s.look(); r.settled || r.took != readDeadline {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 	if s.Advance(rpc.ReplyWait); s.Len() > 0 {
@@ -241,7 +272,7 @@ func relayThrough(nodes, members []*rpctest.Node) {
 	grid := membershiptest.NewGrid(members)
 	for _, node := range nodes {
 		m, _ := grid.Settle(node)
-		relay, otherwise := &Relay{Endpoint: node.Endpoint, Members: m, MayAsk: func(wire.Contact) bool { return true }}, node.Serve
+		relay, otherwise := &routing.Relay{Endpoint: node.Endpoint, Members: m, MayAsk: func(wire.Contact) bool { return true }}, node.Serve
 		node.Serve = func(q *rpc.Inquiry) {
 			if fetch, ok := q.Body.(*wire.Fetch); ok {
 				relay.Serve(q, fetch)
@@ -273,7 +304,8 @@ func TestWhatIsFetchedFromAMemberThatIsCatchingUpSettlesNothing(t *testing.T) {
 		s.finder().Start(new(rpc.Job), Plan{
 			Point:    point,
 			Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
-			Fetched:  func(*wire.Answer) bool { return true },
+			Goal:     Read,
+			Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome = Held },
 			Done:     func(ok bool) { over, settled = true, ok },
 		})
 		if s.Until(time.Minute, func() bool { return over }); settled == catchingUp {
@@ -368,11 +400,11 @@ func TestARelayGoesOnlyToMembersAndOneSourceCannotUseItUp(t *testing.T) {
 		t.Error("it went to a peer that it does not list")
 	}
 	gone.Serve = rpctest.Silent
-	for range 2 * maxRelayed {
+	for range 2 * routing.MaxRelayed {
 		s.us.Endpoint.Tell(wire.ForLookup, relay.Contact, &wire.Fetch{From: gone.Position})
 	}
 	_, served := s.spares[0].Ask(relay, &wire.Fetch{From: there.Position}).(*wire.Answer)
-	if gone.Asked != relayedEach || !served {
+	if gone.Asked != routing.RelayedEach || !served {
 		t.Errorf("one source had %d fetches made, and another was served: %t", gone.Asked, served)
 	}
 }
@@ -383,9 +415,9 @@ func TestAForgerCannotUseUpAReadersPlacesAtARelay(t *testing.T) {
 	relayThrough([]*rpctest.Node{relay}, s.members)
 	gone.Serve = rpctest.Silent
 	s.us.Ask(relay, &wire.Find{})
-	for _, victim := range append(s.beyond[:maxRelayed/relayedEach], s.us) {
+	for _, victim := range append(s.beyond[:routing.MaxRelayed/routing.RelayedEach], s.us) {
 		forger.Addr = victim.Addr
-		for range relayedEach {
+		for range routing.RelayedEach {
 			forger.Endpoint.Tell(wire.ForLookup, relay.Contact, &wire.Fetch{From: gone.Position})
 		}
 	}
@@ -403,21 +435,6 @@ func TestANewcomerFindsItsZoneThoughAllButOneEntranceLeadNowhere(t *testing.T) {
 	s.finder().Locate(rpctest.Contacts(entrances), func(found []wire.Contact, _ float64) { seeds = found })
 	if s.Advance(time.Minute); !slices.Contains(seeds, s.listers[0].Contact) {
 		t.Errorf("none of the %d seeds is from the honest entrance", len(seeds))
-	}
-}
-
-func TestTheLevelsShareOutTheSaltedHomes(t *testing.T) {
-	next := record.Home(1)
-	for level := 1; level <= Levels; level++ {
-		for _, h := range Level(level) {
-			if h != next || LevelOf(h) != level {
-				t.Fatalf("home %d is in level %d, and said to be in %d", h, level, LevelOf(h))
-			}
-			next++
-		}
-	}
-	if next != record.MaxHome+1 || LevelOf(0) != 0 || LevelOf(next) <= Levels {
-		t.Errorf("the levels end before home %d", next)
 	}
 }
 
@@ -490,7 +507,7 @@ func TestSybilsWhoSayThatTheyAreBusyCannotHideAThinHome(t *testing.T) {
 	s := newScene()
 	serve(s.beyond, rpctest.Silent)
 	serve(s.members[:Quorum], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
-	if r := s.look(); !r.settled || r.took >= lastPhaseEnd/2 {
+	if r := s.look(); !r.settled || r.took >= readDeadline/2 {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 }
@@ -502,7 +519,7 @@ func TestFetchesForOthersCannotKeepARelaysOwnLookupFromBeginning(t *testing.T) {
 	relayThrough([]*rpctest.Node{s.us}, []*rpctest.Node{slow})
 	var flood func()
 	flood = func() {
-		for _, stranger := range s.spares[1:][:maxRelayed/relayedEach] {
+		for _, stranger := range s.spares[1:][:routing.MaxRelayed/routing.RelayedEach] {
 			stranger.Endpoint.Tell(wire.ForLookup, s.us.Contact, &wire.Fetch{From: slow.Position, Get: wire.Get{Have: make([]record.Version, wire.MaxLimit)}})
 		}
 		s.After(10*time.Millisecond, flood)
@@ -643,7 +660,7 @@ func TestTheSybilsUsualShareOfADeadHomeDoesNotHideAFarSurvivorBySayingBusy(t *te
 		s := deadHome()
 		serve(s.members[:busy], rpctest.Always(&wire.Refusal{Reason: wire.Busy}))
 		s.gone = rpctest.Contacts(s.members[busy:])
-		if r := s.look(); !r.settled || r.took < lastPhaseEnd || r.Whole() {
+		if r := s.look(); !r.settled || r.took < readDeadline || r.Whole() {
 			t.Errorf("beside %d, after %v settled is %t, and unsure is %t", busy, r.took, r.settled, !r.Whole())
 		}
 	}

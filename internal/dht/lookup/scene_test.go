@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -25,6 +26,7 @@ var home = keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeS
 // A scene is the few peers of a large network that one lookup meets, and the asker's Directory.
 // At first all of them are honest, and answer at once.
 type scene struct {
+	refusals Bridges
 	*rpctest.Network
 	us *rpctest.Node
 	// members are those of the home, and beyond those of the first ring.
@@ -36,8 +38,11 @@ type scene struct {
 	lately float64
 	// newcomer says that the asker was not there to see that.
 	newcomer bool
-	link     Link
-	guides   []membership.Guide
+	link     interface {
+		Link
+		View() view.View
+	}
+	guides []membership.Guide
 	// caught are the positions of those who were reported as liars.
 	caught []keyspace.Point
 	// liars are those who are known to be from the start.
@@ -86,6 +91,10 @@ func (s *scene) naming(nodes []*rpctest.Node) func(*rpc.Inquiry) {
 		found := listOf(rpctest.Contacts(nodes))
 		if n := find.NamesOf(len(nodes)); n < len(nodes) {
 			found.Contacts = env.Draw(s.Rand, found.Contacts, n)
+		}
+		if find.Abridged != nil {
+			env.Draw(s.Rand, found.Contacts, len(found.Contacts))
+			find.Fit(found, q.Room)
 		}
 		q.Reply(found)
 	}
@@ -150,7 +159,11 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 
 func (s *scene) finder() Finder {
 	guides := func() []membership.Guide { return slices.Clone(s.guides) }
-	return Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Link: s.link, Guides: guides}
+	f := Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Guides: guides, Bridges: &s.refusals}
+	if s.link != nil {
+		f.Link, f.View = s.link, s.link.View
+	}
+	return f
 }
 
 // A result is a lookup that has ended.
@@ -169,13 +182,20 @@ func (s *scene) lookAdjusted(adjust func(*Plan)) (r result) {
 	over := false
 	plan := Plan{
 		Point:    point,
-		Reader:   true,
+		Goal:     Read,
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: point} },
 		Heard:    func(p *Peer, _ wire.Request, _ wire.Body) { p.Outcome, p.Replica = Held, true },
-		Fetched:  func(*wire.Answer) bool { r.fetched++; return false },
 		Done:     func(settled bool) { r.settled, over = settled, true },
 	}
 	adjust(&plan)
+	direct := plan.Heard
+	plan.Heard = func(p *Peer, asked wire.Request, reply wire.Body) {
+		if _, relayed := asked.(*wire.Fetch); relayed {
+			r.fetched++
+		} else {
+			direct(p, asked, reply)
+		}
+	}
 	r.Lookup = s.finder().Start(new(rpc.Job), plan)
 	r.took = s.Until(time.Minute, func() bool { return over })
 	return r

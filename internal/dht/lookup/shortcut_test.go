@@ -37,11 +37,11 @@ func leadTo(group keyspace.Point, lister *rpctest.Node) {
 func (s *scene) lookAfterAdvice() result {
 	diverted, over := false, false
 	first := s.finder().Start(new(rpc.Job), Plan{
-		Point: hotPoint, Reader: true, Choice: anyChoice,
+		Point: hotPoint, Goal: ReadCaches, Hot: new(anyChoice),
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: hotPoint, Optional: true} },
 		Heard:    func(*Peer, wire.Request, wire.Body) {},
-		Retry:    func(int) bool { return false },
-		Hot:      func(wire.Advice) { diverted = true },
+		Retry:    func(bool) bool { return false },
+		Redirect: func() { diverted = true },
 		Done:     func(bool) { over = true },
 	})
 	defer first.Stop()
@@ -54,7 +54,7 @@ func (s *scene) lookAfterAdvice() result {
 
 // lookUnlessHot is look for a reader who would go to caches.
 func (s *scene) lookUnlessHot() result {
-	return s.lookAdjusted(func(plan *Plan) { plan.Hot, plan.Choice = func(wire.Advice) {}, anyChoice })
+	return s.lookAdjusted(func(plan *Plan) { plan.Redirect, plan.Hot = func() {}, new(anyChoice) })
 }
 
 func TestListersWhoNameTheCachesOfAHotKeyAreAskedOnce(t *testing.T) {
@@ -150,10 +150,10 @@ func TestALateListerDoesNotCrashALookupThatHasDroppedItsControls(t *testing.T) {
 		lister.Lag = time.Duration(i) * 10 * time.Millisecond
 	}
 	first := s.finder().Start(new(rpc.Job), Plan{
-		Point: hotPoint, Reader: true, Choice: anyChoice,
+		Point: hotPoint, Goal: Read, Hot: new(anyChoice),
 		Question: func(*Peer, bool) wire.Request { return &wire.Get{Point: hotPoint, Optional: true} },
 		Heard:    func(*Peer, wire.Request, wire.Body) {},
-		Hot:      func(wire.Advice) { link.listless = true },
+		Redirect: func() { link.listless = true },
 		Done:     func(bool) {},
 	})
 	s.Until(time.Minute, func() bool { return link.listless })

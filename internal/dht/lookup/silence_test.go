@@ -59,7 +59,7 @@ func TestSybilsWhoAnswerOnlyPingsHideNoSurvivor(t *testing.T) {
 		}
 	})
 	s.leave(12, rpctest.Silent)
-	if r := s.look(); !r.settled || r.took > lastPhaseEnd/2 {
+	if r := s.look(); !r.settled || r.took > readDeadline/2 {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 }
@@ -78,8 +78,8 @@ func TestAControlCountsOnce(t *testing.T) {
 	s.spares = s.listers
 	serve(slices.Concat(s.members[5:], s.beyond), rpctest.Silent)
 	s.leave(5, rpctest.Silent)
-	if r := s.look(); len(r.trail.controls) != len(s.listers) {
-		t.Errorf("%d listers made %d controls", len(s.listers), len(r.trail.controls))
+	if r := s.look(); len(r.probes) != len(s.listers) {
+		t.Errorf("%d listers made %d controls", len(s.listers), len(r.probes))
 	}
 }
 
@@ -147,7 +147,7 @@ func TestALookupSlowsDownOnceItHasNoMoreControlsToDraw(t *testing.T) {
 	serve(slices.Concat(s.members[5:], s.beyond), rpctest.Silent)
 	s.leave(8, rpctest.Silent)
 	s.look()
-	if asked := s.members[5].Asked; asked > int(lastPhaseEnd/patience)/3+1 {
+	if asked := s.members[5].Asked; asked > int(readDeadline/patience)/3+1 {
 		t.Errorf("a silent member was asked %d times", asked)
 	}
 }

@@ -8,19 +8,18 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A newcomer is the Link of a peer that has a doubt.
-type newcomer struct{ doubt membership.Doubt }
+// A newcomer is the Link and the view of a peer that has a doubt.
+type newcomer struct{ doubt view.View }
 
-func (*newcomer) CutOff(time.Time) bool     { return false }
-func (*newcomer) Hail()                     {}
-func (*newcomer) Listless() bool            { return false }
-func (*newcomer) Misled() bool              { return false }
-func (*newcomer) OutOfReach() float64       { return 0 }
-func (n *newcomer) Doubt() membership.Doubt { return n.doubt }
+func (*newcomer) Hail()               {}
+func (*newcomer) TakeCensus()         {}
+func (*newcomer) OutOfReach() float64 { return 0 }
+func (n *newcomer) View() view.View   { return n.doubt }
 
 // amongSybils has all listers name only Sybils, who by chance stand half as close together as all the members do.
 func (s *scene) amongSybils() (sybils []*rpctest.Node) {
@@ -34,7 +33,7 @@ func (s *scene) amongSybils() (sybils []*rpctest.Node) {
 
 func TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf(t *testing.T) {
 	s := newScene()
-	s.link = &newcomer{membership.Doubt{Size: size}}
+	s.link = &newcomer{view.View{Size: size, Trust: view.Likely}}
 	if r := s.look(); !r.settled || r.took > patience {
 		t.Errorf("among honest members, settled is %t after %v", r.settled, r.took)
 	}
@@ -44,12 +43,12 @@ func TestANewcomerSettlesOnlyWhereItHasAskedAsManyAsItsLinkSpeaksOf(t *testing.T
 }
 
 func TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh(t *testing.T) {
-	s, link := newScene(), &newcomer{membership.Doubt{Size: size, Short: true}}
+	s, link := newScene(), &newcomer{view.View{Size: size, Trust: view.Short}}
 	honest := s.Scatter(len(s.listers), rpctest.Anywhere)
 	serve(honest, func(q *rpc.Inquiry) { q.Reply(listOf(rpctest.Contacts(s.members))) })
 	s.link = link
 	s.amongSybils()
-	s.us.Env.After(3*time.Second, func() { link.doubt, s.listers = membership.Doubt{}, honest })
+	s.us.Env.After(3*time.Second, func() { link.doubt, s.listers = view.View{}, honest })
 	if r := s.look(); !r.settled || r.heard(s.members) == 0 {
 		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
 	}
@@ -57,7 +56,7 @@ func TestALookupThatOutlivesTheDoubtTakesItsRouteAfresh(t *testing.T) {
 
 func TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse(t *testing.T) {
 	s := newScene()
-	s.link = &newcomer{membership.Doubt{Size: size}}
+	s.link = &newcomer{view.View{Size: size, Trust: view.Likely}}
 	sybils := s.amongSybils()
 	var far []*rpctest.Node
 	for i := range membership.HomeSize {
@@ -74,14 +73,37 @@ func TestMembersFarBeyondAHomeDoNotMakeUpForItsBeingSparse(t *testing.T) {
 	}
 }
 
-// A publisher would pass over the members whom it has yet to hear of.
-func TestALookupFromAnIslandWaitsUntilTheNewListIsOfAge(t *testing.T) {
-	s, link := newScene(), &newcomer{membership.Doubt{Size: size, Short: true, Stuck: true}}
+// A publisher would pass over the members whom it has yet to hear of. A reader is told so at once.
+func TestALookupFromAnIslandDoesNotSettleUntilTheNewListIsOfAge(t *testing.T) {
+	for _, goal := range []Goal{Write, Read} {
+		s, link := newScene(), &newcomer{view.View{Size: size, Trust: view.Stuck}}
+		s.link = link
+		s.us.Env.After(time.Second, func() { link.doubt = view.View{Size: size, Trust: view.Likely} })
+		s.us.Env.After(4*time.Second, func() { link.doubt = view.View{} })
+		r := s.lookAdjusted(func(plan *Plan) { plan.Goal = goal })
+		if goal == Write && (!r.settled || r.took < 4*time.Second) {
+			t.Errorf("a writer's settled is %t after %v", r.settled, r.took)
+		}
+		atOnce := r.took <= patience && r.heard(s.members) == len(s.members)
+		if goal == Read && (r.settled || !atOnce) {
+			t.Errorf("a reader's settled is %t after %v, with %d answers", r.settled, r.took, r.heard(s.members))
+		}
+		s.Advance(4 * time.Second)
+		if !s.look().settled {
+			t.Error("it does not settle once the list is of age")
+		}
+	}
+}
+
+func TestALookupThatBeganUnprovenTakesItsRouteAfresh(t *testing.T) {
+	s, link := newScene(), &newcomer{view.View{Trust: view.Unproven}}
+	honest := s.Scatter(len(s.listers), rpctest.Anywhere)
+	serve(honest, func(q *rpc.Inquiry) { q.Reply(listOf(rpctest.Contacts(s.members))) })
 	s.link = link
-	s.us.Env.After(time.Second, func() { link.doubt = membership.Doubt{Size: size} })
-	s.us.Env.After(4*time.Second, func() { link.doubt = membership.Doubt{} })
-	if r := s.look(); !r.settled || r.took < 4*time.Second {
-		t.Errorf("settled is %t after %v", r.settled, r.took)
+	s.amongSybils()
+	s.us.Env.After(3*time.Second, func() { link.doubt, s.listers = view.View{}, honest })
+	if r := s.look(); !r.settled || r.heard(s.members) == 0 {
+		t.Errorf("settled is %t, and %d honest members were heard", r.settled, r.heard(s.members))
 	}
 }
 
@@ -91,7 +113,12 @@ type joiner struct {
 	listless bool
 }
 
-func (j *joiner) Listless() bool { return j.listless }
+func (j *joiner) View() view.View {
+	if j.listless {
+		return view.View{Lists: view.Missing}
+	}
+	return view.View{}
+}
 
 func TestControlsFromBeforeThereWasAListDoNotPassForAFairSample(t *testing.T) {
 	s, link := newScene(), &joiner{listless: true}
@@ -118,7 +145,7 @@ func TestAHomeThatIsDenseByChanceDoesNotOutweighTheLinksCount(t *testing.T) {
 	}
 	serve(s.listers, s.naming(dense))
 	s.listers[0].Serve = rpctest.Always(&wire.Found{Whole: true, Size: 2.4 * size})
-	finder := Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: s, Link: &newcomer{membership.Doubt{Size: size}}}
+	finder := Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: s, View: (&newcomer{view.View{Size: size, Trust: view.Likely}}).View}
 	var told float64
 	finder.Locate(rpctest.Contacts(s.listers[:8]), func(_ []wire.Contact, size float64) { told = size })
 	s.Advance(10 * time.Second)

@@ -129,3 +129,20 @@ func TestWrongAddressesDoNotMakeAThinHomeHollow(t *testing.T) {
 		t.Errorf("settled is %t after %v", r.settled, r.took)
 	}
 }
+
+func TestWrongAddressesDoNotProlongASecondTry(t *testing.T) {
+	s := newScene()
+	serve(s.members[Quorum:], rpctest.Silent)
+	serve(s.beyond[16:], rpctest.Silent)
+	s.members[0].Lag = patience * 3 / 2
+	for i, liar := range s.listers[:6] {
+		wrong := rpctest.Contacts(s.members[Quorum+1:][:ownNames])
+		for j := range wrong {
+			wrong[j].Addr = s.spares[i*len(wrong)+j].Addr
+		}
+		liar.Serve = rpctest.Always(listOf(wrong))
+	}
+	if r := s.look(); !r.settled || r.Round() != 1 {
+		t.Errorf("settled is %t after %v and %d rounds", r.settled, r.took, r.Round())
+	}
+}

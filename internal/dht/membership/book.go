@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -16,6 +17,8 @@ const (
 	bookSize = 64
 	// youngFor is how long a peer that has been introduced still asks the peers that its list lacks.
 	youngFor = 10 * time.Minute
+	// lateAnswer is how long a bootstrap peer may take, for a lookup to hear both it and those whom it names.
+	lateAnswer = rpc.ReplyWait / 3
 )
 
 // A Book is the address book: peers to turn to when the lists are empty, young or cut off.
@@ -46,14 +49,17 @@ type Book struct {
 	named []identity.Key
 	// settled says that the peer has been introduced, in this life or an earlier one.
 	settled bool
-	// doubted is when it last had not been, or else when it started.
-	doubted time.Time
+	// settledAt is since when, or else when it started.
+	settledAt time.Time
 	// accounted says that each given peer has answered, or has been listed.
 	accounted bool
 	// returned says that it was introduced in an earlier life.
 	returned bool
-	// expected is the size of the network by the peer's link, or 0. waitedBefore is for how long earlier lives were not introduced.
-	expected     float64
+	// linked is the size of the network by the peer's link, or 0. expected is the same, unless vouched says that a
+	// founder or the link's maker has given it.
+	linked, expected float64
+	vouched          bool
+	// waitedBefore is for how long earlier lives were not introduced.
 	waitedBefore time.Duration
 	// denseSlice says that some part of the zone has had more members than Sybils account for.
 	denseSlice bool
@@ -66,7 +72,7 @@ type Book struct {
 // NewBook returns a Book with the bootstrap peers, whose positions need not be known. Founders
 // are those that the whole community vouches for.
 func NewBook(e *env.Env, members *Members, given []wire.Contact, founders []identity.Key) *Book {
-	b := &Book{env: e, members: members, founders: founders, started: e.Now(), doubted: e.Now()}
+	b := &Book{env: e, members: members, founders: founders, started: e.Now(), settledAt: e.Now()}
 	b.SetGiven(given)
 	return b
 }
@@ -90,6 +96,9 @@ func (b *Book) Given() []keyspace.Point {
 // GivenContacts returns how to reach them. The caller must not change the slice.
 func (b *Book) GivenContacts() []wire.Contact { return b.reached }
 
+// GivenCount returns how many bootstrap peers there are, whether they have answered or not.
+func (b *Book) GivenCount() int { return len(b.given) }
+
 func (b *Book) noteReached() {
 	b.reached = nil
 	for _, c := range b.given {
@@ -110,6 +119,14 @@ func (b *Book) Nearby(key identity.Key) (netip.AddrPort, bool) {
 		return netip.AddrPort{}, false
 	}
 	return found[b.env.Rand.IntN(len(found))].Addr, true
+}
+
+// NearbyAddrs returns those of all the peers that have been found on the LAN.
+func (b *Book) NearbyAddrs() (addrs []netip.AddrPort) {
+	for _, c := range b.nearby {
+		addrs = append(addrs, c.Addr)
+	}
+	return addrs
 }
 
 // Seeds returns up to n of the members of our zone that joining found.
@@ -145,14 +162,27 @@ func (b *Book) Entrances(n int) []wire.Contact {
 	return entrances
 }
 
-// KnowsOthers reports whether the peer has been told of any other member, or has ever listed one that it still remembers.
-func (b *Book) KnowsOthers() bool {
+// Joins reports whether the peer has been given any bootstrap peer, by address or by name.
+func (b *Book) Joins() bool { return len(b.given)+len(b.named) > 0 }
+
+// KnowsOthers reports whether the peer has been told of any other member, or remembers one.
+func (b *Book) KnowsOthers() bool { return b.Joins() || b.RemembersOthers() }
+
+// RemembersOthers reports whether it has ever listed another member that it still remembers.
+func (b *Book) RemembersOthers() bool {
 	others := func(r *Roster) bool {
 		_, self := r.Get(b.env.Self.Position)
 		return r.Len() > 1 || r.Len() == 1 && !self
 	}
-	remembered := slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key != b.env.Self.Key })
-	return b.givenPeers() > 0 || remembered || others(&b.members.Zone.Roster) || others(&b.members.Lapsed)
+	if others(&b.members.Zone.Roster) || others(&b.members.Lapsed) {
+		return true
+	}
+	return slices.ContainsFunc(b.old, func(c wire.Contact) bool { return c.Key != b.env.Self.Key })
+}
+
+// Empty reports whether the peer lists nobody, not even itself, and has no address to turn to.
+func (b *Book) Empty() bool {
+	return b.members.Zone.Len()+len(b.given)+len(b.seeds)+len(b.old) == 0 && !b.KnowsOthers()
 }
 
 // Remembers reports whether a peer was given, or is or has been a member.
@@ -163,12 +193,15 @@ func (b *Book) Remembers(id identity.ID) bool {
 
 // KnowsOnly reports whether the peer has just joined through others, and every other member that it has listed is of some kind.
 func (b *Book) KnowsOnly(kind func(keyspace.Point) bool) bool {
+	if len(b.given) == 0 || b.members.Zone.Len() <= 1 || b.members.Lapsed.Len()+len(b.old) > 0 {
+		return false
+	}
 	for e := range b.members.Zone.In(keyspace.All) {
 		if e.Position != b.env.Self.Position && !kind(e.Position) {
 			return false
 		}
 	}
-	return len(b.given) > 0 && b.members.Zone.Len() > 1 && b.members.Lapsed.Len()+len(b.old) == 0 && b.young()
+	return b.young()
 }
 
 // Heard takes a peer that has answered, and reports whether it is a bootstrap peer that had not before.
@@ -184,8 +217,9 @@ func (b *Book) Heard(id identity.ID) bool {
 	if b.answered == nil {
 		b.answered, b.firstAnswer = map[identity.Key]*hearing{}, b.env.Now()
 	}
-	b.answered[id.Key] = &hearing{position: id.Position}
+	b.answered[id.Key] = &hearing{position: id.Position, late: b.env.Since(b.started) >= lateAnswer}
 	b.noteReached()
+	b.review()
 	return true
 }
 
@@ -210,7 +244,8 @@ func (b *Book) Missing() (missing []wire.Contact) {
 
 // young reports whether the peer has just started, or has yet to be introduced.
 func (b *Book) young() bool {
-	return b.env.Since(b.started) <= youngFor || !b.Introduced() || b.Doubt().Size > 0
+	_, expected := b.trust()
+	return b.env.Since(b.started) <= youngFor || !b.introduced() || expected > 0
 }
 
 // gave reports whether key is that of a bootstrap peer.

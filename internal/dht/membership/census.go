@@ -20,6 +20,15 @@ func (m *Members) Census() (live, lapsed int) {
 	return live, lapsed
 }
 
+// Counted yields the positions of all whom Census counts.
+func (m *Members) Counted(yield func(keyspace.Point) bool) {
+	for e := range m.census {
+		if !yield(e.Position) {
+			return
+		}
+	}
+}
+
 // Remembered returns up to n of the other peers that Remembers knows, each with the same chance and in random order.
 // Whether they are live plays no part, so neither does our clock.
 func (b *Book) Remembered(n int) (contacts []wire.Contact) {

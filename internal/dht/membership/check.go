@@ -36,6 +36,12 @@ func (j *Joiner) hearOut() {
 			j.check(g.Contact, h)
 		}
 	}
+	// No number of checks ends a voucher's say. The peer stays in doubt until they agree.
+	for _, c := range b.reached {
+		if !b.settled && b.isVoucher(c.Key) && !b.listsMost() {
+			j.check(c, b.answered[c.Key])
+		}
+	}
 	if j.env.Since(j.rechecked) >= recheckGap {
 		j.rechecked = j.env.Now()
 		j.recheck()
@@ -68,7 +74,7 @@ func (j *Joiner) check(c wire.Contact, h *hearing) {
 	h.checks++
 	// A peer that gives no size has yet to join. One that has been heard out must speak of many more members than it did.
 	disproved := 0.0
-	if h.heardOut {
+	if h.heardOut && j.book.settled {
 		disproved = h.size / plausibleShare
 	}
 	part, _ := j.members.thinnestPart(h.size)
@@ -86,7 +92,11 @@ func (j *Joiner) check(c wire.Contact, h *hearing) {
 		if found.Whole {
 			partners = append(partners, c)
 		}
-		j.pullAround(find.Point, partners, func(informants []wire.Contact) { j.checked(h, size, informants) })
+		j.pullAround(find.Point, partners, func(informants, finished []wire.Contact) {
+			h.matched = found.Whole && len(informants) == 0 && slices.Contains(finished, c)
+			j.checked(h, size, informants)
+			j.book.review()
+		})
 	})
 }
 
@@ -98,30 +108,34 @@ func (j *Joiner) usable(names []wire.Contact) []wire.Contact {
 	})
 }
 
-// pullAround compares the list around point with each of partners. If that makes it a third longer, which joins
-// do not explain, done is given those who have answered. Otherwise it is given none.
-func (j *Joiner) pullAround(point keyspace.Point, partners []wire.Contact, done func(informants []wire.Contact)) {
+// pullAround compares the list around a point with each of partners. If that makes it a third longer, which joins
+// do not explain, done is given those who have answered. Otherwise it is given none. It is also given
+// those who had nothing left to send.
+func (j *Joiner) pullAround(at keyspace.Point, partners []wire.Contact, done func(informants, spent []wire.Contact)) {
 	if len(partners) == 0 {
-		done(nil)
+		done(nil, nil)
 		return
 	}
 	m := j.members
-	around := point.Subtree(max(m.zoneDepth(), math.Ilogb(max(m.size/checkedMembers, 1))))
+	around := at.Subtree(max(m.zoneDepth(), math.Ilogb(max(m.size/checkedMembers, 1))))
 	before, left := m.Zone.Count(around), len(partners)
-	var informants []wire.Contact
+	var informants, finished []wire.Contact
 	for _, c := range partners {
 		s := session{list: &m.Zone, partner: c, rest: around, deadline: j.env.Now().Add(checkTime), visit: true}
 		j.gossip.pull(s, func(p pulled) {
 			if p.answered {
 				informants = append(informants, c)
 			}
+			if p.finished {
+				finished = append(finished, c)
+			}
 			left--
 			switch {
 			case left > 0:
 			case m.Zone.Count(around) > before+before/3+fewNews:
-				done(informants)
+				done(informants, finished)
 			default:
-				done(nil)
+				done(nil, finished)
 			}
 		})
 	}

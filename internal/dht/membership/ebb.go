@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 )
 
 // Sybils are a small share of the members only until the honest ones are lost. Once those have lapsed, the lists
@@ -25,7 +25,7 @@ func (m *Members) Depleted(there float64) bool {
 	if _, listed := m.Get(m.env.Self.Position); listed {
 		others--
 	}
-	return float64(others)*there < rpc.Plenty*(m.expectedInZone(m.ebb.usual)-1)
+	return float64(others)*there < threat.Plenty*(m.expectedInZone(m.ebb.usual)-1)
 }
 
 // followEbb is called once in each sweepPeriod.

@@ -109,7 +109,8 @@ func addrOf(field string) netip.AddrPort {
 }
 
 // IsBridge reports whether the member has an address in each IP version.
-func (e Entry) IsBridge() bool {
-	addrs := e.Addrs()
-	return addrs[wire.IPv4].IsValid() && addrs[wire.IPv6].IsValid()
-}
+func (e Entry) IsBridge() bool { return e.hasIPv4() && e.hasIPv6() }
+
+// An address ends in its port, which is 0 if there is none.
+func (e Entry) hasIPv4() bool { return e.body[ipv6At-2]|e.body[ipv6At-1] != 0 }
+func (e Entry) hasIPv6() bool { return e.body[signatureAt-2]|e.body[signatureAt-1] != 0 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -425,7 +426,7 @@ func TestAListThatIsWholeInOnlyOnePartIsNotTakenForThatOfAShrunkNetwork(t *testi
 		p := join(net.Add(keyspace.Point(len(name))), liars[:8], len(shown))
 		p.book.Expect(len(nodes), time.Time{}, identity.Key{})
 		net.Until(5*time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
-		if doubt := p.book.Doubt(); (doubt.Size == 0) != (name == "evenly thin") || doubt.Short {
+		if doubt := p.book.View(); (doubt.Size == 0) != (name == "evenly thin") || doubt.Trust >= view.Short {
 			t.Errorf("with a list that is %s, its doubt is %+v", name, doubt)
 		}
 	}
@@ -444,7 +445,7 @@ func TestANewcomerThatLeavesItsIslandIsInDoubtUntilItsListIsFilled(t *testing.T)
 	net.Advance(11 * time.Minute)
 
 	p.gossip.Visit(honest[0].Contact)
-	net.Until(time.Minute, func() bool { return p.book.Doubt().Size == 0 })
+	net.Until(time.Minute, func() bool { return p.book.View().Size == 0 })
 	if p.lacks(nodes) > 0 {
 		t.Errorf("it trusts a list that lacks %d members", p.lacks(nodes))
 	}

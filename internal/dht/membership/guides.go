@@ -47,6 +47,10 @@ type hearing struct {
 	// checks counts all that it has had. idle counts the latest that showed nothing, and missed those without a reply.
 	checks, idle, missed int
 	checking, heardOut   bool
+	// late says that its first answer took longer than lateAnswer.
+	late bool
+	// matched says that its own list had nothing to add in its latest check.
+	matched bool
 }
 
 // silent is true of a nil hearing too.
@@ -54,9 +58,15 @@ func (h *hearing) silent() bool { return h == nil || h.missed >= silentAfter }
 
 // Told takes the network's size by the word of any peer.
 func (b *Book) Told(by identity.Key, size float64) {
-	if h := b.answered[by]; h != nil {
-		h.size = size
+	h := b.answered[by]
+	if h == nil || h.size == size {
+		return
 	}
+	h.size = size
+	if !b.settled {
+		b.noteVouchers()
+	}
+	b.review()
 }
 
 // Guides returns the bootstrap peers that have yet to be heard out.
@@ -70,7 +80,7 @@ func (b *Book) Guides() (guides []Guide) {
 		switch h := b.answered[c.Key]; {
 		case h == nil && awaitsSilent && b.prefers(c):
 			awaited = append(awaited, Guide{Contact: c, Size: b.expected, Awaited: true})
-		case !h.silent() && !b.heardOut(h) && b.prefers(c):
+		case !h.silent() && !h.heardOut && b.prefers(c):
 			guides = append(guides, Guide{Contact: c, Size: cmp.Or(h.size, b.expected)})
 		}
 	}
@@ -91,6 +101,9 @@ func (b *Book) prefers(c wire.Contact) bool {
 
 // awaitsSilent reports whether the bootstrap peers that have not answered may only be slower than the Sybils.
 func (b *Book) awaitsSilent() bool {
+	if b.returned || b.vouched {
+		return false
+	}
 	wait, given := rpc.ReplyWait, b.givenPeers()
 	// Founders may all have left for good. Enough other peers are as fair a sample without them.
 	if others := given - len(b.founders); others >= enoughGiven {
@@ -99,26 +112,42 @@ func (b *Book) awaitsSilent() bool {
 	if b.expected == 0 && given >= enoughGiven && 2*len(b.answered) <= given {
 		wait = silentHalfWait
 	}
-	if len(b.answered) > 0 && b.env.Since(b.firstAnswer) >= wait {
-		return false
-	}
-	return !b.returned && !b.heardVoucher()
+	return len(b.answered) == 0 || b.env.Since(b.firstAnswer) < wait
 }
 
-// heardVoucher reports whether a peer that is taken to be honest has answered: a founder, or the link's maker.
+// heardVoucher reports whether a founder or the link's maker has given the network's size. One that has yet to join
+// gives none, and its reply leads nowhere.
 func (b *Book) heardVoucher() bool {
-	return slices.ContainsFunc(b.founders, b.hasAnswered) || b.hasAnswered(b.inviter)
-}
-
-func (b *Book) hasAnswered(key identity.Key) bool { return b.answered[key] != nil }
-
-// heardOut reports whether a bootstrap peer has nothing to add to the lists.
-func (b *Book) heardOut(h *hearing) bool {
-	if !h.heardOut && b.members.passes() == FullPasses {
-		h.heardOut = h.exhausted() || b.members.bearOut(h.size)
+	for key, h := range b.answered {
+		if b.isVoucher(key) && h.size > 0 {
+			return true
+		}
 	}
-	return h.heardOut
+	return false
 }
+
+// hearsOnlyVouchers reports whether some have answered, and no other bootstrap peer, who might lead to liars.
+func (b *Book) hearsOnlyVouchers() bool {
+	for key := range b.answered {
+		if !b.isVoucher(key) {
+			return false
+		}
+	}
+	return len(b.answered) > 0
+}
+
+// noteHeardOut marks the bootstrap peers that have nothing to add to the lists.
+func (b *Book) noteHeardOut() {
+	if b.members.passes() < FullPasses {
+		return
+	}
+	for _, h := range b.answered {
+		h.heardOut = h.heardOut || h.exhausted() || b.members.bearOut(h.size)
+	}
+}
+
+// agrees reports whether it has been heard out by evidence, and not by running out of checks that all came too late.
+func (h *hearing) agrees() bool { return h.heardOut && (h.checks < mostChecks || h.idle >= idleChecks) }
 
 // exhausted reports whether the peer has had all the checks that it is owed.
 func (h *hearing) exhausted() bool { return h.idle >= idleChecks || h.checks >= mostChecks }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -110,11 +111,14 @@ func TestABootstrapPeerWhoBoastsIsSoonHeardOut(t *testing.T) {
 		p.joiner.Rescued = func(time.Time) { t.Errorf("a liar who %s has had it join again", name) }
 		p.Replied(liar.Contact, &wire.Packet{Body: &wire.Found{Size: 1_000_000}})
 		net.Until(time.Minute, func() bool { return p.Zone.Passes() == membership.FullPasses })
-		if len(p.book.Guides()) == 0 {
+		guides := func() bool {
+			return slices.ContainsFunc(p.book.Guides(), func(g membership.Guide) bool { return g.Key == liar.Key })
+		}
+		if !guides() {
 			t.Errorf("a bootstrap peer who %s was passed over unchecked", name)
 		}
 		net.Advance(limit)
-		if len(p.book.Guides()) > 0 {
+		if guides() {
 			t.Errorf("a liar who %s is still a guide after %v", name, limit)
 		}
 	}
@@ -129,10 +133,11 @@ func TestHalfOfALargeNetworkIsNotTakenForAllOfIt(t *testing.T) {
 		p := join(net.Add(keyspace.Point(net.Rand.Uint64())), nodes[:8], shown)
 		p.book.Expect(size, time.Time{}, inviter)
 		p.listen()
+		p.Replied(nodes[0].Contact, &wire.Packet{Body: &wire.Found{Size: uint32(shown)}})
 		return p
 	}
 	waits := func(p *peer) time.Duration {
-		return net.Until(15*time.Minute, func() bool { return !p.book.Doubt().Unproven })
+		return net.Until(15*time.Minute, func() bool { return p.book.View().Trust < view.Unproven })
 	}
 	if p := start(size/2, identity.Key{}); waits(p) < 15*time.Minute || !p.book.Introduction().Blind {
 		t.Error("it has trusted half of the members, who may all be Sybils")

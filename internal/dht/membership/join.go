@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -48,6 +49,9 @@ type Joiner struct {
 	listed int
 	// answered is when another member of the lists last did.
 	answered time.Time
+	// rejoined is when a try last found someone. rejoinedSize is the most that tries have found since a member answered.
+	rejoined     time.Time
+	rejoinedSize float64
 	// compared is run up by comparisons with peers that have answered and are not listed.
 	compared timer.Bucket
 	// calledBack is run up by calls on visitors.
@@ -71,6 +75,8 @@ type Joiner struct {
 	suspected float64
 	// rechecked is when the last recheck was.
 	rechecked time.Time
+	// turn is that of the Clients, if there are any.
+	turn func()
 	// Rescued is called when the peer has left what was an island. It may have been there since the given time.
 	Rescued func(since time.Time)
 	// Joined is called after each try that has found someone, or has shown that there is nobody to find.
@@ -83,7 +89,8 @@ func NewJoiner(e *env.Env, ep *rpc.Endpoint, gossip *Gossip, locate Locator) *Jo
 		env: e, ep: ep, members: gossip.members, book: gossip.book, gossip: gossip, locate: locate,
 		job: rpc.Job{Purpose: wire.ForTable}, rechecked: e.Now(), Joined: func() {}, Rescued: func(time.Time) {},
 	}
-	j.timer.Fire = j.try
+	j.timer.Fire, j.turn = j.try, func() {}
+	gossip.passed = j.noticeRescue
 	e.Every(reunionGap, e.Rand, j.reunite)
 	return j
 }
@@ -169,7 +176,7 @@ func (j *Joiner) Heard(c wire.Contact) {
 	}
 	// A newcomer that has found only an island must not pass over the one peer who can show it the rest.
 	passedOver := j.joined && m.Zone.passes > 0 && m.lacks(c.Position)
-	if passedOver && j.book.Doubt().Short {
+	if passedOver && j.book.short() {
 		j.gossip.try(c)
 	}
 	if !j.joined || !m.Zone.within.Has(c.Position) || !given && (!m.complete || j.compared.Owed(now) > 0) {
@@ -221,10 +228,17 @@ func (j *Joiner) try() {
 			return
 		}
 		j.env.Stop(&j.timer)
-		j.env.Inform("joined the network", "size", int(size))
+		// Others may still have the peer at an address that it has left.
+		if len(seeds) > 1 {
+			seeds = slices.DeleteFunc(seeds, func(c wire.Contact) bool { return c.Key == j.env.Self.Key })
+		}
 		j.joined, j.book.seeds, j.visitors = true, j.book.sample(seeds, bookSize), nil
-		// What we have listed so far may have been an island, unless these know the same network. A last
-		// survivor joins again and again through its clients, and must not stop serving them each time.
+		if j.repeats(size) {
+			j.gossip.begin(j.book.seeds)
+			return
+		}
+		j.env.Inform("joined the network", "size", int(size))
+		// What we have listed so far may have been an island, unless these know the same network.
 		if m := j.members; m.complete && (size > m.size*5/4 || size < m.size*3/4 || m.lacks(j.env.Self.Position) && !j.founder) {
 			m.distrust()
 		}
@@ -243,6 +257,17 @@ func (j *Joiner) try() {
 	})
 }
 
+// repeats takes the size that a try has found, and reports whether that try has shown nothing new. While no member
+// answers, a peer joins again and again through clients, and must not begin its lists anew each time.
+func (j *Joiner) repeats(size float64) bool {
+	if !j.Deserted() || j.answered.After(j.rejoined) {
+		j.rejoinedSize = 0
+	}
+	known := j.members.complete && len(j.informants) == 0 && size <= j.rejoinedSize
+	j.rejoined, j.rejoinedSize = j.env.Now(), max(j.rejoinedSize, size)
+	return known
+}
+
 // failed ends a try that found nobody. A peer that knows of nobody is the first of its network. One that
 // others can reach, and that can reach none of those it knows, may be the last. Either goes by its own list.
 func (j *Joiner) failed(first bool) {
@@ -256,6 +281,7 @@ func (j *Joiner) failed(first bool) {
 		for !m.complete {
 			m.passed(&m.Zone)
 		}
+		j.book.review()
 		j.Joined()
 	}
 }
@@ -271,12 +297,18 @@ func (j *Joiner) mayBeLast() bool {
 // reunite calls on peers that are not listed any more, or never were. If one answers, it may be
 // on the other side of a partition, and one comparison brings the two sides together.
 func (j *Joiner) reunite() {
+	j.book.review()
 	if j.members.size == 0 || j.ep.Defers() {
 		return
 	}
 	for _, c := range append(j.book.Missing(), j.stranger()...) {
 		j.call(c, func() {})
 	}
+	// Until the next sweep a lapsed member would count towards the size, and publishers would look for it in vain.
+	if m := j.members; m.size < record.Quorum && m.anyLapsed() {
+		j.book.keep(m.sweep())
+	}
+	j.turn()
 	j.hearOut()
 	j.noticeRescue()
 	// A peer on the LAN says so seldom that the first meeting must not be the only one.
@@ -302,6 +334,24 @@ func (j *Joiner) call(c wire.Contact, unlisted func()) {
 		if _, listed := j.members.Get(reply.Position); !listed {
 			j.gossip.Visit(c)
 			unlisted()
+		}
+	})
+}
+
+// Deserted reports whether no other member has answered for so long that all may be gone.
+func (j *Joiner) Deserted() bool {
+	return min(j.env.Since(j.answered), j.env.Since(j.book.started)) >= rpc.RipeAfter
+}
+
+// callClient pings a peer that was a client. If it answers, it counts as a visitor, and may be a member by now.
+func (j *Joiner) callClient(c wire.Contact, answered func()) {
+	j.ep.Call(&j.job, c, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
+		if _, ok := rpc.BodyOf[*wire.Pong](reply); ok {
+			answered()
+			c.Position = reply.Position
+			j.Visited(c)
+			j.gossip.glance(c)
+			j.Hurry()
 		}
 	})
 }

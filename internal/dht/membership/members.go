@@ -29,7 +29,7 @@ import (
 
 const (
 	// HomeSize is how many members are expected in a key's home, and how many it has at
-	// least. As many fit in one datagram. docs/design.md derives what it buys.
+	// least. As many fit in one datagram. docs/design/odds.md derives what it buys.
 	HomeSize = 24
 
 	// A list is Complete after completePasses of gossip, and is worth as many
@@ -175,6 +175,16 @@ func (m *Members) Live(r *Roster, point keyspace.Point) iter.Seq[Entry] {
 func (m *Members) Contact(e Entry) (wire.Contact, bool) {
 	addr := m.families.Pick(m.Addrs(e))
 	return wire.Contact{ID: e.ID(), Addr: addr}, addr.IsValid()
+}
+
+// Usable is the second result of Contact, and quicker.
+func (m *Members) Usable(e Entry) bool {
+	byIPv4, byIPv6 := m.families.Usable[wire.IPv4] && e.hasIPv4(), m.families.Usable[wire.IPv6] && e.hasIPv6()
+	if byIPv4 || byIPv6 {
+		return true
+	}
+	_, usable := m.Contact(e)
+	return usable
 }
 
 // ContactAt returns how to reach the member at a position, if one is listed there.
@@ -367,8 +377,13 @@ func (m *Members) putEntry(e Entry) {
 
 // crowded reports whether l has twice as many members around point as it should.
 func (m *Members) crowded(l *List, point keyspace.Point) bool {
-	around := keyspace.Ball{Centre: point, Radius: m.Radius(math.Ldexp(HomeSize, l.columnBits))}.Hull()
+	around := m.homeIn(l, point)
 	return float64(l.Count(around)) > 2*math.Ldexp(around.Share()*m.size, -l.columnBits)
+}
+
+// homeIn returns the subtree around point in which l should have a home's worth of members, or up to twice that.
+func (m *Members) homeIn(l *List, point keyspace.Point) keyspace.Range {
+	return keyspace.Ball{Centre: point, Radius: m.Radius(math.Ldexp(HomeSize, l.columnBits))}.Hull()
 }
 
 func (m *Members) listFor(position keyspace.Point) *List {

@@ -246,8 +246,9 @@ func TestANewcomerIsNotIntroducedByAFewOfManyGivenPeers(t *testing.T) {
 		book := NewBook(m.env, m, given, []identity.Key{nodes[0].Key})
 		for _, node := range c.heard {
 			book.Heard(node.ID)
+			book.Told(node.Key, 30)
 		}
-		if book.Introduced() != c.want {
+		if book.introduced() != c.want {
 			t.Errorf("having heard %s, introduced is %t", name, !c.want)
 		}
 	}
@@ -284,14 +285,25 @@ func TestIDsThatFillOneListGetFewOfThePolls(t *testing.T) {
 			list(p)
 		}
 		m.recount()
-		drawn := 0
-		for range 1000 {
+		// Those of the column are also in the zone, where they have about their share of all members.
+		const draws = 100_000
+		share, drawn := float64(ids)/(honest+ids), 0
+		if name == "column" {
+			inZone := 0
+			for e := range m.Zone.In(keyspace.All) {
+				if added[e.Position] {
+					inZone++
+				}
+			}
+			share = float64(inZone)/float64(m.Zone.Len()) + 0.01
+		}
+		for range draws {
 			if e, _ := m.DrawAny(); added[e.Position] {
 				drawn++
 			}
 		}
-		if drawn > 1000*ids/(honest+ids) {
-			t.Errorf("IDs that fill our %s had %d of 1,000 draws", name, drawn)
+		if float64(drawn) > share*draws {
+			t.Errorf("IDs that fill our %s had %d of %d draws", name, drawn, draws)
 		}
 	}
 }

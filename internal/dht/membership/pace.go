@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -17,6 +18,9 @@ const (
 	newsFor = 5 * time.Minute
 	// One slice has all the recent news of a shortList. A full zone takes shortTurns slices for one lap of its own.
 	shortList, shortTurns = int(sliceSize * RenewalPeriod / newsFor), 4
+	// lapTurns is about the most turns that a lap may take, which is what the fullest zone needs. News moves one step in
+	// a lap, and all the IDs of a new crowd are recent. With one slice to a turn, they would hold back all other news.
+	lapTurns = 6
 
 	// Until a list has had FullPasses, up to hurried slices of it are compared at once.
 	hurried = 4
@@ -46,7 +50,8 @@ func (g *Gossip) haste() float64 {
 func (g *Gossip) turnTime() time.Duration { return time.Duration(float64(sessionTime) / g.haste()) }
 
 func (g *Gossip) tick() {
-	if g.ep.Defers() {
+	// A few members' list costs next to nothing, and their peer serves nobody without it.
+	if m := g.members; (m.complete || m.size >= record.Quorum) && g.ep.Defers() {
 		return
 	}
 	for i := range g.sweeps {
@@ -76,8 +81,13 @@ func (g *Gossip) takeTurn(s *sweep) {
 	oneSlice := alone && s.list.Len() <= sliceSize
 	if oneSlice || turn%wholeEvery == 0 {
 		g.compareWhole(s)
-	} else {
+		return
+	}
+	for range 1 + max(s.lap, s.lastLap)/(lapTurns+1) {
 		g.compareRecent(s)
+		if s.lap == 0 {
+			break
+		}
 	}
 }
 
@@ -89,7 +99,10 @@ func (g *Gossip) compareRecent(s *sweep) {
 		s.next = l.within.First
 	}
 	slice := cut(l, keyspace.Range{First: s.next, Last: l.within.Last}, since)
-	s.next = slice.Last + 1
+	s.next, s.lap = slice.Last+1, s.lap+1
+	if slice.Last == l.within.Last {
+		s.lap, s.lastLap = 0, s.lap
+	}
 	partner, ok := g.companion(s)
 	if !ok {
 		return

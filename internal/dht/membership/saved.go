@@ -69,7 +69,7 @@ func (b *Book) Entries() []disk.Entry {
 	}
 	turnPage()
 	size, waited := strconv.Itoa(int(m.size)), ""
-	if !b.settle() {
+	if !b.settled {
 		waited = strconv.Itoa(int(b.waited().Seconds()))
 	} else if !slices.Contains(b.links, b.link()) {
 		b.links = append(b.links[max(len(b.links)-maxLinks+1, 0):], b.link())
@@ -113,7 +113,7 @@ func (m *Members) spread(n int) (contacts []wire.Contact) {
 const introduced = " introduced"
 
 // link tells the peer's link from others, by its size.
-func (b *Book) link() string { return strconv.Itoa(int(b.expected)) }
+func (b *Book) link() string { return strconv.Itoa(int(b.linked)) }
 
 // Restore takes what Entries returned in an earlier life, by key. The announcements were
 // verified before they were written.
@@ -149,7 +149,9 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 		counted = b.env.Now()
 	}
 	away := !slices.ContainsFunc(members, func(e Entry) bool { return e.Live(counted.Add(-lapsedFor)) })
-	if (away || saved[waitedKey] != "") && len(b.links) > 0 && b.expected >= leastExpected && !slices.Contains(b.links, b.link()) {
+	newLink := b.linked >= leastExpected && !slices.Contains(b.links, b.link()) && b.inviter != b.env.Self.Key
+	outOfTouch := away || saved[waitedKey] != ""
+	if outOfTouch && len(b.links) > 0 && newLink {
 		settled = false
 	}
 	b.settled, b.returned = settled, settled

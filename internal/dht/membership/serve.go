@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,10 +60,39 @@ func (m *Members) ServeSync(q *rpc.Inquiry, sync *wire.Sync) {
 			}
 		}
 	} else {
-		scanned = list.offer(sync.Range, max(unix(sync.Since), lapsedBy(m.env.Now())+1), lacked, fits)
+		oldest, whole := max(unix(sync.Since), lapsedBy(m.env.Now())+1), room
+		scanned = list.offer(sync.Range, oldest, lacked, fits)
+		firstOfRecent := oldest == unix(sync.Since) && !sync.Continued
+		if firstOfRecent && room < 0 && m.crowded(list, reply.Through) {
+			scanned += 2 * list.Count(sync.Range)
+			reply = cmp.Or(m.aheadOfCrowd(list, sync, lacked, whole), reply)
+		}
 	}
 	m.env.Spend(time.Duration(scanned) * scanTime)
 	q.Reply(reply)
+}
+
+// aheadOfCrowd returns a first page of recent news with what a crowd would hold up, or nil if there is none. Pages go
+// by position, and a new crowd takes minutes to pull. So the members who stand apart from it come first, and then the
+// renewals within it. The page ends where the range begins, so those that follow leave nothing out.
+func (m *Members) aheadOfCrowd(l *List, sync *wire.Sync, lacked func(head) bool, room int) *wire.Synced {
+	page, oldest := &wire.Synced{Covers: true, Through: sync.Range.First}, unix(sync.Since)
+	home, crowded := keyspace.Range{First: 1}, false
+	inCrowd := func(h head) bool {
+		if !home.Has(h.Position) {
+			home, crowded = m.homeIn(l, h.Position), m.crowded(l, h.Position)
+		}
+		return crowded
+	}
+	for _, within := range []bool{false, true} {
+		l.offer(sync.Range, oldest, func(h head) bool { return inCrowd(h) == within && lacked(h) }, func(e Entry) bool {
+			return (within && e.renewals() == 0) || add(page, e, true, &room)
+		})
+	}
+	if len(page.Renewals)+len(page.Announcements) == 0 {
+		return nil
+	}
+	return page
 }
 
 // offer gives fits the members in a range that are dated oldest or later and are lacked, until one does not fit.

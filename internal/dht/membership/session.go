@@ -19,6 +19,8 @@ type session struct {
 	news     int
 	// first is where rest began.
 	first keyspace.Point
+	// listed is how long the list was then.
+	listed int
 	// visit says that no other partner can take this one's place, so it is waited for even if it is slow.
 	visit bool
 	// continued says that the partner has sent a page, and has more.
@@ -34,7 +36,7 @@ type pulled struct {
 
 func (g *Gossip) pull(s session, done func(pulled)) {
 	if !s.continued {
-		s.first = s.rest.First
+		s.first, s.listed = s.rest.First, s.list.Len()
 	}
 	g.env.After(g.pace.ReserveN(g.env.Now(), 1).DelayFrom(g.env.Now()), func() {
 		wait := 2 * g.ep.Gauge.FullPatience()

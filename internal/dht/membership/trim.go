@@ -38,7 +38,7 @@ func (j *Joiner) mayTrim() bool {
 	if _, listed := m.Get(j.env.Self.Position); listed || j.env.Since(m.since) < trimAfter {
 		return false
 	}
-	return m.passes() == FullPasses && j.book.settle()
+	return m.passes() == FullPasses && j.book.settled
 }
 
 // zoneDepth returns how many leading bits the members in the zone's list share.

@@ -181,6 +181,16 @@ func (m *Members) sweep() (forgotten []Entry) {
 	return forgotten
 }
 
+// anyLapsed reports whether a sweep would move a member of the zone aside.
+func (m *Members) anyLapsed() bool {
+	for e := range m.Zone.In(keyspace.All) {
+		if !e.Live(m.env.Now()) {
+			return true
+		}
+	}
+	return false
+}
+
 // countLapsed goes by a few hundred members around the peer. A zone that has just been doubled knows nothing of those who lapsed in its other half.
 func (m *Members) countLapsed() {
 	const sample = 512

@@ -7,23 +7,29 @@ import "net/netip"
 // liars who are a third of the voters manage once in four billion tries.
 const lead = 16
 
+// splitTurns is how often the lead must change before the port counts as different for everybody. Where it is, that
+// happens at every other vote. A move to another port is one such change.
+const splitTurns = 6
+
 // A ballot is a running majority vote.
 type ballot[T comparable] struct {
 	believed, leader T
 	margin           int
+	// turns counts the changes of the lead since a value was last believed.
+	turns int
 }
 
 func (b *ballot[T]) cast(v T) {
 	switch {
 	case b.margin == 0:
-		*b = ballot[T]{leader: v, margin: 1}
+		*b = ballot[T]{leader: v, margin: 1, turns: min(b.turns+1, splitTurns)}
 	case v != b.leader:
 		b.margin--
 	case b.margin < lead:
 		b.margin++
 	}
 	if b.margin == lead {
-		b.believed = b.leader
+		b.believed, b.turns = b.leader, 0
 	}
 }
 
@@ -69,7 +75,11 @@ func (a *Address) Assume(addr netip.AddrPort) {
 // its port 0 unless they agree on that.
 func (a *Address) Get() netip.AddrPort { return netip.AddrPortFrom(a.ip.believed, a.port.believed) }
 
+// Leading returns the IP that has the most votes so far, however few those are.
+func (a *Address) Leading() netip.Addr { return a.ip.leader }
+
 // Unsure reports whether more votes could soon change the address.
 func (a *Address) Unsure() bool {
-	return a.ip.unsure() || a.port.unsure() && (a.port.margin > 1 || a.port.believed != 0)
+	split := a.port.believed == 0 && a.port.margin <= 1 && a.port.turns == splitTurns
+	return a.ip.unsure() || (a.port.unsure() && !split)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	probes, shutAfter = 8, 24
 	// A shut peer spreads a round's probes out so that one goes at least this often, and soon notices a port that has been forwarded.
 	shutProbeGap = maxProbeGap / probes
+	// Where no member is left, everybody waits for that, so a whole round goes this often.
+	desertedProbeGap = 15 * time.Second
 )
 
 // A dialBack is the state of testing whether strangers get through, in one IP version.
@@ -67,7 +70,7 @@ func (m *Monitor) door(addr netip.AddrPort) netip.AddrPort {
 // Visited takes an authentic request. One from a stranger spares an open peer its next probe. It does not
 // open a shut one, whose NAT may remember an earlier life's peers, unless there is nobody to probe through.
 func (m *Monitor) Visited(q *rpc.Inquiry) {
-	m.visitorSharesTime(q.Sender)
+	m.Clocks.Visited(q.Sender)
 	if q.Sender == m.env.Self.Key || !m.env.Rules.Allows(q.Addr) {
 		return
 	}
@@ -135,11 +138,15 @@ func (m *Monitor) setOpen(f *family, open bool) {
 
 // probe makes a round of probes if one is due. It waits for the zone's list, which has the strangers.
 func (m *Monitor) probe(f *family) {
-	if m.env.Now().Before(f.due) || !m.members.Knows(m.env.Self.Position) {
+	overdue := m.amongClients(f) && f.due.Sub(m.env.Now()) > 2*desertedProbeGap
+	if (m.env.Now().Before(f.due) && !overdue) || !m.members.Knows(m.env.Self.Position) {
 		return
 	}
 	wait := 3 * m.ep.Gauge.FullPatience()
 	f.backoff = min(max(2*f.backoff, minProbeGap), maxProbeGap)
+	if m.amongClients(f) {
+		f.backoff = min(f.backoff, desertedProbeGap)
+	}
 	gap := f.backoff
 	if !f.open {
 		gap = min(gap, shutProbeGap)
@@ -185,6 +192,12 @@ func (m *Monitor) probe(f *family) {
 			}
 		}
 	})
+}
+
+// amongClients reports whether a shut peer is answered, and yet no member of its small community is there.
+func (m *Monitor) amongClients(f *family) bool {
+	deserted := m.ep.Gauge.AliveRate() == 0 || m.members.Zone.Len() == 0
+	return !f.open && deserted && m.members.Size() < record.Quorum && m.env.Since(f.answered) < 2*pollGap
 }
 
 // knockers draws whom to ask, and who is to knock: a stranger if the zone has one, and otherwise

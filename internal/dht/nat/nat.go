@@ -1,5 +1,5 @@
 // Package nat finds out how a peer looks from outside: at which addresses, whether strangers
-// can reach it there, how its clock compares, and how quickly and how often others answer it.
+// can reach it there, and how quickly and how often others answer it. Package clocks gets its readings from here.
 //
 // All of that comes from polling peers that it draws at random, one vote for each draw. A
 // stranger cannot vote by talking to us, so liars have only their share of the members.
@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternway/lanternway/internal/dht/clocks"
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -48,6 +49,8 @@ type Monitor struct {
 	// SharesLink, if set, reports whether an address of the machine's is on the interface that leads to the peer's
 	// public one in the other IP version.
 	SharesLink func(own, public netip.Addr) bool
+	// Clocks is given the time that each poll brings back.
+	Clocks *clocks.Checker
 
 	env     *env.Env
 	ep      *rpc.Endpoint
@@ -76,9 +79,6 @@ type Monitor struct {
 	// latest has the last bits of the positions that were last drawn, the latest first.
 	latest [rpc.Samples - 1]uint32
 	budget *rate.Limiter
-	clock  *clockCheck
-	// warned is when the operator was last told that the clock is off.
-	warned time.Time
 	raise  raiseVote
 }
 
@@ -151,7 +151,7 @@ func NewMonitor(e *env.Env, ep *rpc.Endpoint, journal *disk.Journal, members *me
 	ep.Remeasure = m.remeasure
 	ep.Window.Member = m.polled
 	m.setLocal(local)
-	m.startClockCheck()
+	m.Clocks = clocks.NewChecker(e, ep, members, book)
 	e.Every(pollGap, e.Rand, m.Check)
 	return m
 }
@@ -290,11 +290,12 @@ func (m *Monitor) Check() {
 	for i := range m.families {
 		if f := &m.families[i]; m.local.Routed(f.ip) || m.ep.Families.Working[f.ip] || !m.ep.Families.Working[f.ip.Other()] {
 			m.pioneer(f)
+			m.shareHousemates(f)
 			m.poll(f, true)
 			m.probe(f)
 		}
 	}
-	m.recountIfOff()
+	m.Clocks.RecountIfOff()
 }
 
 // poll asks one peer for its vote. With sampled, the gauge may also learn how that went.
@@ -334,6 +335,9 @@ func (m *Monitor) poll(f *family, sampled bool) {
 		if silent && m.families[f.ip.Other()].answered.After(sent) && !f.answered.After(sent) {
 			m.unanswered(f, voter)
 		}
+		if silent {
+			m.Clocks.Unanswered(voter.Position)
+		}
 		if silent && sampled {
 			s := sample()
 			m.ep.Gauge.Overdue(s, voter.Key)
@@ -356,13 +360,16 @@ func (m *Monitor) poll(f *family, sampled bool) {
 		if reply.Busy {
 			took = max(took, rpc.ReplyWait) // It is there and gives no answers, like a peer that is too slow.
 		} else {
-			m.compareClocks(reply.Clock, took)
+			m.Clocks.Compare(reply.Position, reply.Clock, took)
 			m.sighted(f, voter, sent, reply)
 			m.count(f, voter, reply, abstained)
 		}
 		if sampled {
 			m.trial.take(took)
 			m.ep.Gauge.End(sample(), took)
+			if pong, ok := reply.Body.(*wire.Pong); ok {
+				m.ep.Gauge.Hear(pong)
+			}
 			m.ep.Window.Enrol(reply.Position, took, idle)
 		}
 		if took <= m.ep.Gauge.Patience() && m.ep.Gauge.Surprising(true) {
@@ -388,7 +395,7 @@ func (m *Monitor) pollAgain(f *family, surprised bool) {
 
 func (m *Monitor) pollIfInDoubt(f *family, surprised bool) {
 	// Liars can keep a vote open for ever, and must not use up the polls that it takes to notice a collapse.
-	voting := f.votes.Unsure() || f.isRechecking() || m.clockNeedsPolls()
+	voting := f.votes.Unsure() || f.isRechecking() || m.Clocks.NeedsPolls()
 	// A gauge that has no room for more samples does not hold up the vote, for which a program may be waiting.
 	sampled := !m.ep.Gauge.Saturated()
 	surprised = surprised && sampled
@@ -540,9 +547,7 @@ func (m *Monitor) Restore(saved map[string]string) {
 func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Contact) (time.Duration, bool)) {
 	f := &m.families[wire.IPOf(addr)]
 	f.votes.Assume(addr)
-	for range lead {
-		m.compareClocks(m.env.Now(), 0)
-	}
+	m.Clocks.AssumeAgreed()
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
 	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
 	for ; m.drawn < rpc.History; m.drawn++ {

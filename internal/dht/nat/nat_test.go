@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -176,8 +177,8 @@ func TestOnlyAMajorityOfOtherClocksMakesOursLookWrong(t *testing.T) {
 				serve(q)
 			}
 		}
-		if s.Advance(time.Minute); s.ClockAhead().Round(time.Second) != want {
-			t.Errorf("with %d of 300 clocks fast, ours seems %v ahead", wrong, s.ClockAhead())
+		if s.Advance(time.Minute); s.Clocks.Ahead().Round(time.Second) != want {
+			t.Errorf("with %d of 300 clocks fast, ours seems %v ahead", wrong, s.Clocks.Ahead())
 		}
 	}
 }
@@ -342,7 +343,7 @@ func TestAFifthOfASmallNetworkIsSeldomPlentyOfThePolls(t *testing.T) {
 				n++
 			}
 		}
-		if float64(n) >= rpc.Plenty*rpc.Samples {
+		if float64(n) >= threat.Plenty*rpc.Samples {
 			plenty++
 		}
 	}

@@ -39,7 +39,7 @@ func (s *Search) release() {
 	s.boards.deferred = slices.DeleteFunc(s.boards.deferred, func(r record.Record) bool {
 		listers := len(s.first.Keepers(r))
 		unlikely := listers > 0 && listers < likelyListers && s.boards.released >= firstFew
-		if unlikely && !hasOwner(s.page.Records, r) && len(s.jobs) == 1 {
+		if unlikely && !hasOwner(s.shown(), r) && len(s.jobs) == 1 {
 			return false
 		}
 		due, s.boards.released = append(due, r), s.boards.released+1

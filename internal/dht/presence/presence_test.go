@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
@@ -57,11 +58,13 @@ func newScene(size, extra int, member bool) *scene {
 	}
 	s.known, _ = grid.Settle(s.owner)
 	beacon := NewBeacon(s.owner.Env, s.owner.Endpoint, s.known)
-	net.Every(3*time.Second, net.Rand, func() {
-		if !s.gone {
+	var pulse func()
+	pulse = func() {
+		if net.After(3*time.Second, pulse); !s.gone {
 			beacon.Pulse(s.ips, [2]netip.AddrPort{})
 		}
-	})
+	}
+	net.After(time.Duration(net.Rand.Int64N(int64(3*time.Second))), pulse)
 	if !member {
 		var sentTo []netip.AddrPort
 		s.owner.Sent = func(to netip.AddrPort) { sentTo = append(sentTo, to) }
@@ -79,6 +82,8 @@ func serve(w *Witness, q *rpc.Inquiry) {
 		w.ServeBeat(q, m)
 	case *wire.Who:
 		w.ServeWho(q, m)
+	case *wire.Ping:
+		q.Reply(&wire.Pong{})
 	case *wire.Seek:
 		w.ServeSeek(q, m)
 	}
@@ -225,13 +230,11 @@ func TestWitnessesWhoAllReplayDoNotKeepAnOwnerOnline(t *testing.T) {
 	for _, liar := range s.members {
 		liar.Serve = rpctest.Always(&wire.Seen{Heartbeat: last})
 	}
-	got := Unknown
-	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
-	s.Advance(Limit)
-	knownbug.Shows(t, "replayed-online", got == Online, "an owner that stopped 5 minutes ago was called online")
+	s.expect(t, Unknown)
 }
 
-func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
+// The witnesses show just what the replayers above do.
+func TestAnOwnerWhoseClockIsWrongIsNeitherOnlineNorGone(t *testing.T) {
 	for _, off := range []time.Duration{-5 * time.Minute, 5 * time.Minute} {
 		s := newScene(300, 0, false)
 		s.kill()
@@ -241,7 +244,7 @@ func TestAnOwnerWhoseClockIsWrongIsOnlineByMostWitnessesWord(t *testing.T) {
 			s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: Sign(s.owner.Env.Network, s.owner.Env.Keys, s.Now().Add(off), s.ips)})
 		}
 		s.Advance(time.Second)
-		s.expect(t, Online)
+		s.expect(t, Unknown)
 	}
 }
 
@@ -333,7 +336,19 @@ func TestListersWhoCopyTheHonestDigestCannotKeepItsListFromAReader(t *testing.T)
 func TestAReaderThatMayHearOnlyLiarsCallsNobodyOffline(t *testing.T) {
 	s := newScene(300, 0, false)
 	deny(s.members[:2*Witnesses])
-	s.checker.Doubts = func() bool { return true }
+	s.checker.View = func() view.View { return view.View{Lists: view.Young} }
+	s.expect(t, Unknown)
+
+	// Its list grows while the check goes on, which has taken its witnesses from the earlier one.
+	s = newScene(300, 0, false)
+	deny(s.members[:2*Witnesses])
+	began := s.checker.env.Now()
+	s.checker.View = func() view.View {
+		if s.checker.env.Now().After(began) {
+			return view.Sound()
+		}
+		return view.View{Lists: view.Young}
+	}
 	s.expect(t, Unknown)
 
 	s = newScene(300, 0, false)
@@ -361,8 +376,10 @@ func TestAMinorityOfQuickWitnessesMakesNobodyOffline(t *testing.T) {
 
 func TestAnOwnerBeyondAPartitionIsNotOffline(t *testing.T) {
 	s := newScene(300, 0, false)
-	for i, member := range s.members[:2*Witnesses] {
-		member.Serve = rpctest.Always(&wire.Seen{})
+	for i, member := range s.members {
+		if i < 2*Witnesses {
+			member.Serve = rpctest.Always(&wire.Seen{})
+		}
 		if i%5 >= 3 {
 			member.Serve = rpctest.Silent
 		}
@@ -375,23 +392,72 @@ func TestAnOwnerBeyondAPartitionIsNotOffline(t *testing.T) {
 	s.expect(t, Unknown)
 }
 
-// Most of the members are an owner's witnesses here, and they say more than a few polls do.
+// withSilent returns a scene whose witnesses deny the owner, in which some of those and of the other members are silent.
+func withSilent(size, witnesses, others, pollsAnswered int) *scene {
+	s := newScene(size, 0, false)
+	deny(s.members)
+	for _, silent := range s.members[Witnesses-witnesses:][:witnesses+others] {
+		silent.Serve = rpctest.Silent
+	}
+	for i := range rpc.Samples {
+		s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i < pollsAnswered)
+	}
+	s.reader.Endpoint.Gauge.Assume()
+	return s
+}
+
 func TestASmallCommunityTellsAPartitionFromAQuarterThatHasStopped(t *testing.T) {
 	for _, c := range []struct {
-		size, silentWitnesses, pollsAnswered int
-		want                                 State
-	}{{20, 6, 18, Unknown}, {20, 7, 23, Unknown}, {40, 4, 21, Gone}} {
-		s := newScene(c.size, 0, false)
-		deny(s.members)
-		for _, silent := range s.members[:c.silentWitnesses] {
-			silent.Serve = rpctest.Silent
+		size, silentWitnesses, silentOthers int
+		want                                State
+	}{
+		{20, 6, 2, Unknown}, {20, 7, 1, Unknown}, {20, 6, 1, Gone},
+		{40, 4, 8, Gone}, {40, 7, 5, Gone}, {40, 1, 15, Unknown}, {40, 0, 16, Unknown},
+		{60, 4, 15, Gone}, {60, 4, 19, Unknown},
+	} {
+		for _, pollsAnswered := range []int{18, 21, 23, rpc.Samples} {
+			withSilent(c.size, c.silentWitnesses, c.silentOthers, pollsAnswered).expect(t, c.want)
 		}
-		for i := range rpc.Samples {
-			s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i < c.pollsAnswered)
-		}
-		s.reader.Endpoint.Gauge.Assume()
-		s.expect(t, c.want)
 	}
+}
+
+func TestChecksShareOneCensus(t *testing.T) {
+	s := withSilent(40, 2, 2, rpc.Samples)
+	pings, far := 0, s.members[39]
+	far.Serve = func(q *rpc.Inquiry) {
+		if _, isPing := q.Body.(*wire.Ping); isPing {
+			pings++
+		}
+		q.Reply(&wire.Seen{})
+	}
+	gone := 0
+	for _, stranger := range s.Scatter(20, rpctest.Anywhere) {
+		s.checker.Check(new(rpc.Job), stranger.Key, func(state State) { gone += int(state) })
+	}
+	if s.Advance(Limit); gone != 20 || pings != 1 {
+		t.Errorf("%d of 20 are gone, and a member was pinged %d times", gone, pings)
+	}
+}
+
+// In one history a quarter of the members have stopped, and the owner too. In the others two fifths are cut off with
+// the owner, and by chance may be only a quarter of its witnesses and of those polled.
+func TestALuckySampleOfALargeNetworkMakesNoOwnerOffline(t *testing.T) {
+	withSilent(300, 4, 71, rpc.Samples*3/4).expect(t, Gone)
+	withSilent(300, 4, 116, rpc.Samples*3/5).expect(t, Unknown)
+	withSilent(300, 4, 116, rpc.Samples*3/4).expect(t, Unknown)
+}
+
+// Two fifths are cut off with the owner, and by chance are only a fifth of the sample.
+func TestAVeryLuckySampleOfALargeNetworkMakesNoOwnerOffline(t *testing.T) {
+	withSilent(300, 3, 117, rpc.Samples*13/16).expect(t, Unknown)
+}
+
+// Two fifths are cut off with the owner, and by chance only one of the sample. A census would show them.
+func TestTheLuckiestSampleOfALargeNetworkMakesNoOwnerOffline(t *testing.T) {
+	s, got := withSilent(100, 1, 39, rpc.Samples), Unknown
+	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
+	s.Advance(Limit)
+	knownbug.Shows(t, "Q8", got == Gone, "a running owner was called offline")
 }
 
 // Sixteen of 40 members are cut off with the owner. By chance they are only 4 of its witnesses, and 11 of 32 polled.
@@ -405,8 +471,5 @@ func TestLuckySamplesMakeNoOwnerBeyondALargePartitionOffline(t *testing.T) {
 		s.reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i >= 11)
 	}
 	s.reader.Endpoint.Gauge.Assume()
-	got := Unknown
-	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
-	s.Advance(Limit)
-	knownbug.Shows(t, "Q8", got == Gone, "a running owner was called offline")
+	s.expect(t, Unknown)
 }

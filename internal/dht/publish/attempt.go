@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -28,17 +30,18 @@ const (
 
 // The reasons why a record may not be saved, beside too few receipts.
 var (
-	// ErrFewHolders means that some members have signed, and that the network has too few who answer to make a quorum.
-	ErrFewHolders = errors.New("short of holders")
+	// ErrFewHolders and the next two are part of the verdict on a write.
+	ErrFewHolders   = quorum.ErrFewHolders
+	ErrUnintroduced = quorum.ErrUnintroduced
+	ErrWithheld     = quorum.ErrWithheld
+
 	// ErrAlone means that the peer is the first of its network, so nobody holds the record yet.
-	ErrAlone        = errors.New("nobody has joined this node yet")
-	ErrUnintroduced = errors.New("most of the peers that this node started from do not answer, and the rest may be hiding the network from it")
-	ErrWithheld     = errors.New("the peers that signed for the record do not hand it out")
-	ErrNoAddress    = errors.New("this node has no public address to fill in for any of those that were asked for; name one, or ask for the other IP version")
-	ErrClock        = errors.New("other peers refuse this node's clock; set it, or start the node with --clock-offset")
-	errStale        = errors.New("the record expired, or the address in it changed, before its receipts were in")
-	errOvertaken    = errors.New("a later publish under this key has overtaken it")
-	errLostCount    = errors.New("holders have a version that this node has forgotten signing")
+	ErrAlone     = errors.New("nobody has joined this node yet")
+	ErrNoAddress = errors.New("this node has no public address to fill in for any of those that were asked for; name one, or ask for the other IP version")
+	ErrClock     = errors.New("other peers refuse this node's clock; set it, or start the node with --clock-offset")
+	errStale     = errors.New("the record expired, or the address in it changed, before its receipts were in")
+	errOvertaken = errors.New("a later publish under this key has overtaken it")
+	errLostCount = errors.New("holders have a version that this node has forgotten signing")
 )
 
 // An attempt is one version on its way to being saved: sign it, write it down, offer it to the
@@ -61,6 +64,8 @@ type attempt struct {
 	offers []ledger.Offer
 	// inquiring says that the holders are being asked what the peer has said last, and inquired that they have been.
 	inquiring, inquired bool
+	// vouched says that enough of them have answered to rule out a word that a backup lacks.
+	vouched bool
 	// repeat says that record has reached its holders already, and is only to be delivered once more.
 	repeat bool
 	again  repetition
@@ -72,11 +77,15 @@ type attempt struct {
 	tries          int
 	// stop ends whatever the attempt has out.
 	stop func()
+	// latest is its last offer, if it has made one.
+	latest *offer
 	// record is zero until there is a version to offer.
 	record record.Record
 	// signed says that the attempt has signed record, and refuted that a holder has since shown a forgotten version.
 	signed, refuted bool
-	attacked        bool
+	// continues says that record renews a live version. Holders most likely have that, even if its receipts were too late.
+	continues bool
+	attacked  bool
 }
 
 func (p *Publisher) newAttempt(job *rpc.Job, e *entry) *attempt {
@@ -84,7 +93,13 @@ func (p *Publisher) newAttempt(job *rpc.Job, e *entry) *attempt {
 }
 
 // background reports whether no caller waits for job.
-func background(job *rpc.Job) bool { return job.Purpose == wire.ForRenewal }
+func background(job *rpc.Job) bool { return job.Purpose == wire.ForRenewal || job.Imminent }
+
+// givesWay reports whether the attempt ends when the next version is due. One that needs only time does not, or its
+// wait would begin anew with each version.
+func (a *attempt) givesWay() bool {
+	return background(a.job) && (a.latest == nil || !a.latest.needsOnlyTime())
+}
 
 func (a *attempt) isOnce() bool { return a.call > 0 && a.intent.Once() }
 
@@ -107,20 +122,20 @@ func (a *attempt) start(done func(Outcome)) {
 // try waits until the peer knows the time and its address, since a version that has either wrong cannot be taken back.
 func (a *attempt) try() {
 	p, e := a.p, a.p.env
-	if e.ClockIsAgreed() && p.online.IsZero() {
-		p.online = e.Now()
-	}
+	p.noteOnline()
 	switch {
 	case a.job.Over:
 	case a.repeat && a.again == spread && a.lot == nil:
 		p.Finder.Endpoint.Admit(a.job, a.spread)
 	case a.repeat:
 		a.offer()
-	case p.Alone() && e.Since(a.began) >= aloneWait:
+	case p.View().Link == view.Alone && e.Since(a.began) >= aloneWait:
 		a.fail(ErrAlone)
 	case e.ClockIsOff():
 		a.fail(ErrClock)
-	case p.Alone(), !e.ClockIsAgreed(), a.awaitsAddress():
+	case p.View().Link == view.Alone, !e.ClockIsAgreed():
+		e.Reset(&a.wait, waitGap)
+	case a.call == 0 && p.awaitsOriginal(), a.awaitsAddress():
 		e.Reset(&a.wait, waitGap)
 	default:
 		a.letEarlierSign()
@@ -223,6 +238,7 @@ func (a *attempt) sign() {
 		return
 	}
 	a.record, a.signed, a.refuted, a.earlier = r, true, false, nil
+	a.continues = e.Reached > 0 && e.Lifetime(s) > 0 && e.Version.Live(s.Now)
 	e.Sign(r, s)
 	p.write(e)
 	p.reconsider(e)
@@ -258,6 +274,7 @@ func (a *attempt) offer() {
 		kind := a.kind()
 		p.Finder.Endpoint.Admit(a.job, func() {
 			o := p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered)
+			a.latest = o
 			a.stop = func() {
 				a.attacked = a.attacked || o.lookup.Attacked()
 				o.stop()
@@ -276,10 +293,11 @@ func (a *attempt) offer() {
 func (a *attempt) kind() offerKind {
 	e := a.entry
 	unoffered := a.signed || e.fellShort > 0
+	isNew := !a.continues && e.Lapses <= a.p.env.Now().UnixMilli()
 	switch {
 	case a.repeat:
 		return repeated
-	case unoffered && a.tries == 0 && e.Lapses <= a.p.env.Now().UnixMilli():
+	case unoffered && a.tries == 0 && isNew:
 		return first
 	case a.call == 0 && !e.Owed && e.err == nil:
 		return routine
@@ -290,21 +308,21 @@ func (a *attempt) kind() offerKind {
 // offered takes the end of an offer.
 func (a *attempt) offered(o *offer, err error) {
 	a.attacked = o.lookup.Attacked()
-	if errors.Is(err, errUnsettled) {
+	if errors.Is(err, quorum.ErrUnsettled) {
 		err = a.p.TimedOut()
 	}
 	a.conclude(o, err)
 }
 
 func (a *attempt) conclude(o *offer, err error) {
-	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, errFewAnswer)
+	p, few := a.p, errors.Is(err, ErrFewHolders) || errors.Is(err, quorum.ErrFewAnswer)
 	switch {
 	case a.job.Over:
 	case a.refuted:
 		a.retry(errLostCount)
 	case a.stale() && (err == nil || few):
 		a.retry(errStale)
-	case few && !o.signedByOthers() && !p.Heard().After(a.began):
+	case few && !o.result.SignedByOthers() && !p.Heard().After(a.began):
 		// The peer's own receipt says nothing, until someone shows that it can get through.
 		if p.env.Since(a.began) < visitWait {
 			p.env.After(waitGap, func() { a.conclude(o, err) })
@@ -320,16 +338,14 @@ func (a *attempt) conclude(o *offer, err error) {
 		}
 		a.finish(outcome)
 	case few && a.call == 0:
-		if o.signedByOthers() && !a.record.Withdrawn() {
+		if o.result.SignedByOthers() && !a.record.Withdrawn() {
 			a.reach(ledger.Held, o.missed(), o.holders())
 		}
 		a.fail(err)
-	case errors.Is(err, errNoRoom):
+	case errors.Is(err, quorum.ErrNoRoom):
 		a.fail(err)
 	case err != nil:
 		a.retry(err)
-	case !p.Introduced():
-		a.retry(ErrUnintroduced)
 	default:
 		a.reach(ledger.Saved, o.missed(), o.holders())
 		a.saved(o.closest())
@@ -408,9 +424,11 @@ func (a *attempt) finish(outcome Outcome) {
 func (p *Publisher) published(e *entry, outcome Outcome, made bool) {
 	e.current, e.attacked, e.err = nil, outcome.Attacked, outcome.Err
 	// Repair spreads a version that is short of holders, and Review knows when to try again.
-	few := errors.Is(e.err, ErrFewHolders) || errors.Is(e.err, errFewAnswer)
-	p.short = p.short || (few && !errors.Is(e.err, ErrObstructed))
-	if errors.Is(e.err, errMayAllLie) {
+	few := errors.Is(e.err, ErrFewHolders) || errors.Is(e.err, quorum.ErrFewAnswer)
+	// No event tells when a crowd has gone, or a bridge has room.
+	retried := errors.Is(e.err, ErrObstructed) || errors.Is(e.err, quorum.ErrUnbridged)
+	p.short = p.short || (few && !retried)
+	if errors.Is(e.err, quorum.ErrMayAllLie) {
 		p.doubtedSigners = p.env.Now()
 	}
 	if made && !e.Version.IsZero() && e.Version.Withdrawn() {
@@ -418,8 +436,8 @@ func (p *Publisher) published(e *entry, outcome Outcome, made bool) {
 			e.err = fmt.Errorf("%w: %w", ErrNotSaved, ErrNoAddress)
 		}
 	}
-	if errors.Is(e.err, ErrObstructed) && e.Stage == ledger.Findable {
-		e.Stage, made = ledger.Signed, false // No event tells when a crowd has gone.
+	if retried && e.Stage == ledger.Findable {
+		e.Stage, made = ledger.Signed, false
 	}
 	if made {
 		e.backoff, e.retry = 0, time.Time{}

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -230,6 +231,10 @@ func (a *auditor) advance(s *sweep) {
 	if s.cursor == 0 {
 		s.began = now
 	}
+	if s.listedOnly && p.View().Lists == view.Missing {
+		p.env.Reset(&s.timer, hurryGap) // It would find nothing, and not be woken when the lists are back.
+		return
+	}
 	next, found := a.next(s, now)
 	switch {
 	case !found && s.cursor == 0:
@@ -244,7 +249,7 @@ func (a *auditor) advance(s *sweep) {
 		rest := keyspace.Range{First: max(block.First, s.cursor), Last: block.Last}
 		a.visit(next, a.visitFor(s, rest, func(reached keyspace.Point) {
 			s.visiting, s.cursor = false, reached+1
-			wait := p.env.Jitter(s.gap)
+			wait := p.env.Jitter(a.gapAfterVisit(s))
 			if reached < block.Last {
 				wait = 0
 			} else if s.cursor == 0 {
@@ -278,18 +283,12 @@ func (a *auditor) visit(point keyspace.Point, v *visit) {
 		begin(a.listedAround(point))
 		return
 	}
-	var l *lookup.Lookup
-	l = p.Finder.Start(job, lookup.Plan{
-		Point: point, Quorum: 1,
-		Question: func(*lookup.Peer, bool) wire.Request { return &wire.Ping{} },
-		Heard:    func(m *lookup.Peer, _ wire.Request, _ wire.Body) { m.Outcome, m.Replica = lookup.Routed, true },
-		Done: func(bool) {
-			for _, m := range l.Replicas() {
-				h := a.homeOf(block)
-				h.holders = append(h.holders, holder{m.Contact, true})
-			}
-			begin(nil)
-		},
+	p.Finder.Ping(job, point, func(l *lookup.Lookup) {
+		for _, m := range l.Replicas() {
+			h := a.homeOf(block)
+			h.holders = append(h.holders, holder{m.Contact, true})
+		}
+		begin(nil)
 	})
 }
 

@@ -17,6 +17,8 @@ const (
 	// gap is the least time between two publishes, after a burst. Neighbouring keys go to
 	// the same holders, and this takes less than half of what their gates allow one source.
 	gap, burst = 3 * time.Millisecond, 500 * time.Millisecond
+	// recordGap is the same for each record of a lot. A holder's gate lets one source have about 975 checked in a second.
+	recordGap = 1100 * time.Microsecond
 	// The backlog may take one part in share of the upload cap. A publish
 	// sends offerBytes at the least.
 	share, offerBytes = 2, 8 << 10
@@ -87,10 +89,13 @@ const (
 )
 
 // window is how many publishes may be in progress for one more to begin. The
-// more urgent never wait for the less to end.
+// more urgent never wait for the less to end. Where no cap slows them it is wideWindow times as many, so that
+// the pace is kept although each takes half a second.
 var window = [...]int{
 	ownAddress: 33, lapsing: 32, changed: 28, lapsed: 24, absent: 24, idle: 16, spare: 16, hurried: 32,
 }
+
+const wideWindow = 2
 
 // A Queue orders and paces all publishing that no caller waits for: what was entrusted to a
 // peer, renewals, and second tries. It goes by urgency, and then by point.
@@ -103,8 +108,9 @@ type Queue[T Item] struct {
 	newKeysTurn    bool
 	// lastHurried says that the last turn went to a hurried item.
 	lastHurried bool
-	// pace is run up by each publish, and by what it sends beyond offerBytes.
-	pace timer.Bucket
+	// pace is run up by each publish, and by what it sends beyond offerBytes. Those that are Rushed borrow from it, and
+	// inTurn is the same without them. What they owe is paid back only while no record is about to lapse.
+	pace, inTurn timer.Bucket
 	// contacts is run up by each new address in another zone.
 	contacts timer.Bucket
 }
@@ -137,9 +143,21 @@ func (q *Queue[T]) Lapsing(now time.Time, each time.Duration) bool {
 // Rushed reports whether a few records are about to lapse, or are brief and have. Those wait for no other work.
 // Many go at the usual pace and in lots, or none would be in time. So do a few that the cap cannot carry for long.
 func (q *Queue[T]) Rushed(now time.Time) bool {
-	soon := now.Add(Deadline)
-	n := q.waiting[lapsing].dueBy(soon, 0, mostRushed+1) + q.waiting[lapsed].dueBy(soon, 0, mostRushed+1)
+	n := q.dueSoon(now)
 	return n > 0 && n <= mostRushed && q.pace.Owed(now) < Deadline/2
+}
+
+// dueSoon counts the records that are about to lapse, or are brief and have. It may stop beyond mostRushed.
+func (q *Queue[T]) dueSoon(now time.Time) int {
+	soon := now.Add(Deadline)
+	return q.waiting[lapsing].dueBy(soon, 0, mostRushed+1) + q.waiting[lapsed].dueBy(soon, 0, mostRushed+1)
+}
+
+func (q *Queue[T]) spend(now time.Time, d time.Duration, rushed bool) {
+	q.pace.Spend(now, d)
+	if !rushed {
+		q.inTurn.Spend(now, d)
+	}
 }
 
 // Push adds item, or gives it a new turn. It keeps its place for as long as its urgency stays the same.
@@ -204,12 +222,16 @@ func (q *Queue[T]) Remove(item T) {
 // Next takes out the item that may begin now, which is in progress until Done. If there is
 // none, it returns how long to wait for the pace, or 0 to wait for a Push or a Done.
 func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (item T, wait time.Duration, ok bool) {
+	hasRoom := func(u urgency) bool {
+		return q.running < window[u] || (turnTime(takes) == gap && q.running < wideWindow*window[u])
+	}
 	urgency := urgency(slices.IndexFunc(q.waiting[:], func(waiting byTurn[T]) bool { return len(waiting) > 0 }))
 	// Changes and renewals go by their deadlines together. The changes also get the turns that are handed down.
 	if urgency == lapsing && len(q.waiting[changed]) > 0 && q.waiting[changed][0].Turn().by < q.waiting[lapsing][0].Turn().by {
 		urgency = changed
 	}
-	if len(q.waiting[hurried]) > 0 && urgency != ownAddress && (!q.lastHurried || q.running >= window[urgency]) {
+	anyHurried := len(q.waiting[hurried]) > 0 && urgency != ownAddress
+	if anyHurried && (!q.lastHurried || !hasRoom(urgency)) {
 		urgency = hurried
 	}
 	first := urgency == ownAddress
@@ -219,8 +241,12 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 			urgency = lapsed // Those that are in time would otherwise keep it lapsed.
 		}
 	}
-	switch owed := q.pace.Owed(now); {
-	case q.Len() == 0 || q.running >= window[urgency]:
+	owed := q.pace.Owed(now)
+	if q.dueSoon(now) > 0 {
+		owed = q.inTurn.Owed(now)
+	}
+	switch {
+	case q.Len() == 0 || !hasRoom(urgency):
 		return item, 0, false
 	case owed > burst && !first:
 		return item, owed - burst, false
@@ -250,10 +276,20 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 		}
 	}
 	item = q.waiting[urgency][0]
-	q.pace.Spend(now, max(gap, share*takes(offerBytes)))
+	q.spend(now, turnTime(takes), first)
 	q.running++
 	q.Remove(item)
 	return item, 0, true
+}
+
+// turnTime is what an item pays as it begins.
+func turnTime(takes func(bytes int) time.Duration) time.Duration {
+	return max(gap, share*takes(offerBytes))
+}
+
+// Carries takes how many records an item that has just begun has in its lot.
+func (q *Queue[T]) Carries(now time.Time, takes func(bytes int) time.Duration, records int) {
+	q.spend(now, max(time.Duration(records)*recordGap-turnTime(takes), 0), false)
 }
 
 // canWait reports whether the first item of an urgency, if any, loses nothing by waiting for room in the router.
@@ -277,11 +313,11 @@ func (q *Queue[T]) firstThatCannotWait() (u urgency) {
 
 // Meter returns what an item that has begun is to call with the size of each datagram that it sends. So
 // one that turns out dear holds the others back at once, and not only when it has ended.
-func (q *Queue[T]) Meter(now func() time.Time, takes func(bytes int) time.Duration) func(bytes int) {
+func (q *Queue[T]) Meter(now func() time.Time, takes func(bytes int) time.Duration, rushed bool) func(bytes int) {
 	paid := offerBytes
 	return func(bytes int) {
 		if paid -= bytes; paid < 0 {
-			q.pace.Spend(now(), share*takes(-paid))
+			q.spend(now(), share*takes(-paid), rushed)
 			paid = 0
 		}
 	}
@@ -290,7 +326,9 @@ func (q *Queue[T]) Meter(now func() time.Time, takes func(bytes int) time.Durati
 // Refund gives back what an item has paid for and not sent. Lots are mostly cheaper than one offer.
 func (q *Queue[T]) Refund(now time.Time, takes func(bytes int) time.Duration, sent int) {
 	if unsent := offerBytes - max(sent, wire.MaxDatagram); unsent > 0 {
-		q.pace.Forgive(now, max(q.pace.Owed(now)-share*takes(unsent), 0))
+		for _, b := range []*timer.Bucket{&q.pace, &q.inTurn} {
+			b.Forgive(now, max(b.Owed(now)-share*takes(unsent), 0))
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ type state struct {
 	again        repetition
 	counted      [totals]bool
 
-	attacked, unwritten bool
+	attacked, unwritten, twins bool
 	traits
 }
 
@@ -69,7 +69,7 @@ func (e *entry) state(clock *timer.Clock, shape []byte) state {
 	s := state{
 		shapeText: string(shape), backoff: e.backoff, fellShort: e.fellShort / shortStep * shortStep, task: e.task,
 		confirmation: e.confirmation, again: e.again, counted: e.counted, attacked: e.attacked, unwritten: e.unwritten,
-		traits: e.traits(now), concern: min(e.concern(), e.concern()/concernStep*concernStep),
+		twins: e.twins, traits: e.traits(now), concern: min(e.concern(), e.concern()/concernStep*concernStep),
 	}
 	if e.err != nil {
 		s.errText = e.err.Error()
@@ -114,7 +114,7 @@ func (c *class) unpack(row packedRow) *entry {
 	e := &entry{
 		point: row.point, rests: &packing{c, slices.Clone(row.own)}, err: c.err, backoff: c.backoff,
 		fellShort: c.fellShort, task: c.task, confirmation: c.confirmation, again: c.again, counted: c.counted,
-		attacked: c.attacked, unwritten: c.unwritten,
+		attacked: c.attacked, unwritten: c.unwritten, twins: c.twins,
 	}
 	e.key, e.Row, e.unsigned = ledger.Packed{Shape: c.shape, Own: row.own}.Unpack()
 	e.marked = e.Top

@@ -130,10 +130,18 @@ func besideAPack(seed uint64) *scene {
 }
 
 func TestACrowdBesideAKeyDoesNotKeepItFromBeingSaved(t *testing.T) {
-	for seed := range uint64(5) {
-		s := besideAPack(1 + seed)
+	for seed, judged := uint64(1), 0; judged < 5; seed++ {
+		s := besideAPack(seed)
+		// By chance the eighth honest member may stand beyond the pack, whose IDs are then among the closest 20.
+		if offering().Key.Point(s.env.Network, 0).To(s.holders[record.Quorum-1].Position) > keyspace.Radius(14.4, 480) {
+			if err := s.publish(offering()).Err; err != nil && !errors.Is(err, ErrFewHolders) {
+				t.Errorf("with seed %d the record is not even findable: %v", seed, err)
+			}
+			continue
+		}
+		judged++
 		if o := s.publish(offering()); o.Err != nil {
-			t.Errorf("with seed %d: %v", 1+seed, o.Err)
+			t.Errorf("with seed %d: %v", seed, o.Err)
 		}
 	}
 }

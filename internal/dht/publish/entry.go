@@ -30,6 +30,8 @@ type entry struct {
 	unwritten bool
 	// confirmation says whether it may be from an old disk.
 	confirmation confirmation
+	// twins says that its version is another machine's. See twin.go.
+	twins bool
 	// again is whether a version that has reached its holders is to be delivered once more.
 	again repetition
 	// fellShort is the Unix second in which a lot last failed to save it, or 0 if it has had an outcome since.
@@ -108,7 +110,9 @@ type Totals struct {
 	Queued int
 	// Routed and Tracked are those with a lease through the router, and through the tracker.
 	Routed, Tracked int
+	// Waiting are the offers that fail with ErrMayBeBackup, and Missing those with ErrMissing.
+	Waiting, Missing int
 }
 
-// totals is how many counts a Totals has, and the others are the places of two among them.
-const totals, standingTotal, unsavedTotal = 7, 0, 1
+// totals is how many counts a Totals has, and the others are the places of three among them.
+const totals, standingTotal, unsavedTotal, queuedTotal = 9, 0, 1, 4

@@ -3,18 +3,20 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
-	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A row from the disk may be from a backup. A version that is signed of it can outrank a later word that the peer has
-// forgotten, and once any reader has that version it is too late. So the holders are asked first.
+// A row from the disk may lack a later word. A version that is signed of it can outrank that, and once any reader has
+// the version it is too late. So the holders are asked first, after any start, since an image of a whole disk does not
+// show that it is a copy. copy.go has what more is asked of a folder that does.
 
 var errUnconfirmed = errors.New("too few holders have said what this node published last")
 
@@ -22,6 +24,8 @@ var errUnconfirmed = errors.New("too few holders have said what this node publis
 func (a *attempt) mustInquire() bool {
 	e := a.entry
 	switch {
+	case e.task >= ledger.Renew && (a.mayUndo() || a.seemsEnded()):
+		return true
 	case a.lot != nil && e.confirmation >= unconfirmed && !a.inquired:
 		// The holders' replies to a lot show nothing. Most new rows are new to them too, and asking would be wasted.
 		return e.task != ledger.Nothing && (e.confirmation == unconfirmed || a.p.refused)
@@ -69,7 +73,7 @@ func (a *attempt) inquire() {
 		})
 	case a.inquired || a.entry.key.Kind == record.Pointer:
 		a.inquired = true
-		a.fallShort()
+		a.FallShort()
 	default:
 		a.inquired = true
 		a.p.auditor.check(a.lot.job, a.entry.point, a.try)
@@ -91,6 +95,8 @@ type inquiry struct {
 	// answered counts the other holders who have. catchingUp says that some cannot yet.
 	answered   int
 	catchingUp bool
+	// sure counts the holders who have no doubt about what they hold.
+	sure int
 	// signers are those who have answered and would sign, with the peer itself and those just beyond the home.
 	signers map[*lookup.Peer]bool
 }
@@ -115,11 +121,17 @@ func (q *inquiry) heard(holder *lookup.Peer, _ wire.Request, reply wire.Body) {
 			q.answered++
 		}
 	}
+	inDoubt := (answer.Unsure && !answer.Current) || answer.Outdated || slices.ContainsFunc(answer.Sources, isNeeded)
+	if answer.Replica && !inDoubt && !holder.Replica {
+		q.sure++
+	}
 	if !answer.Filling {
 		q.signers[holder] = true
 	}
 	holder.Outcome, holder.Replica = lookup.Routed, answer.Replica
 }
+
+func isNeeded(s wire.Source) bool { return s.Needed || s.Indispensable }
 
 func (q *inquiry) ended(settled bool) {
 	q.inquiring = false
@@ -128,12 +140,22 @@ func (q *inquiry) ended(settled bool) {
 		return
 	}
 	enough, tried := q.weigh(settled)
+	if q.seemsEnded() && 2*q.sure <= q.answered {
+		enough = false // Holders who are in doubt cannot say that there is no renewal.
+	}
 	// If the edit stays, the user's later word still wins, and holders show a program's. A lapse would do more harm.
-	harmless := !q.isOnce() && !q.entry.LiftsOffer(q.p.setting())
-	switch {
-	case enough:
+	harmless := !q.isOnce() && !q.entry.LiftsOffer(q.p.setting()) && !q.seemsEnded()
+	if enough {
 		q.entry.confirmation = confirmed
-	case !tried || !harmless:
+	}
+	q.vouched = enough && q.p.doubts(q.entry) && q.vouches()
+	switch {
+	case enough && q.seemsEnded():
+		q.p.setAside(q.entry)
+	case tried && q.mayUndo():
+		q.fail(ErrMayBeBackup)
+		return
+	case !enough && (!tried || !harmless):
 		q.retry(fmt.Errorf("%w: %w", errUnconfirmed, q.p.TimedOut()))
 		return
 	}
@@ -156,22 +178,11 @@ func (q *inquiry) weigh(settled bool) (enough, tried bool) {
 		if q.isOnce() && q.answered == 0 && asked > 0 {
 			return false, true // The call would fail, and have the row's word said above any that the others hold.
 		}
-		// The others may have lapsed from the list. A provider's word is mended when they return, but a pointer has then
-		// gone back.
-		renewsPointer := q.entry.key.Kind == record.Pointer && !q.isOnce()
-		if renewsPointer && q.answered == 0 && q.p.knowsOthers() {
-			return false, true
-		}
 		return linked && (q.answered >= witnesses || !q.catchingUp), true
 	}
 	// The later word may be beyond a partition. But silent IDs cost little, and must not stop what could be saved.
-	plenty := len(q.signers) >= record.Quorum || float64(q.answered) >= rpc.Plenty*float64(asked)
+	plenty := len(q.signers) >= record.Quorum || float64(q.answered) >= threat.Plenty*float64(asked)
 	return settled && plenty, linked
-}
-
-// knowsOthers reports whether the peer has ever heard of another member.
-func (p *Publisher) knowsOthers() bool {
-	return p.Finder.Link != nil && p.Finder.Link.CutOff(p.env.Now().Add(time.Second)) // Nobody has replied since then.
 }
 
 // hearsNetwork reports whether the members who answer can save a record, and those who are silent or have lately lapsed
@@ -179,5 +190,5 @@ func (p *Publisher) knowsOthers() bool {
 func (p *Publisher) hearsNetwork() bool {
 	size := p.Finder.Directory.Size()
 	lately, _ := p.Finder.Directory.LatelySize()
-	return size >= record.Quorum && lately <= size && 1-p.Finder.Endpoint.Gauge.ResponseRate() < rpc.Plenty
+	return size >= record.Quorum && lately <= size && 1-p.Finder.Endpoint.Gauge.ResponseRate() < threat.Plenty
 }

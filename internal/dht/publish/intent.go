@@ -62,6 +62,12 @@ func (in Intent) isSaidIn(row *ledger.Row) bool {
 type Owned struct {
 	// Intent has the addresses of any leases after the user's own.
 	Intent
+	// Own is the user's own part of that, if there is one. If it is for once, its Lifetime is what is left of it.
+	// Leased says that a program has a part.
+	Own    *Intent
+	Leased bool
+	// ForVisitors says that a public tracker's visitors are all who do.
+	ForVisitors bool
 	// Record is zero until a version has been signed.
 	Record record.Record
 	// Saved says that holders have signed for that version, that it says what it should, and that it is live or a
@@ -101,7 +107,7 @@ func (e *entry) view(s ledger.Setting) Owned {
 	add := func(offer ledger.Offer) {
 		o.Withdraw, o.Renew = false, o.Renew || offer.Renew
 		o.Addresses = slices.Concat(o.Addresses, offer.Addresses)
-		endless = endless || offer.Until == 0
+		endless = endless || offer.Renew || offer.Until == 0
 		if until := time.UnixMilli(offer.Until); until.After(o.Ends) {
 			o.Ends = until
 		}
@@ -109,8 +115,17 @@ func (e *entry) view(s ledger.Setting) Owned {
 			o.Lifetime = offer.Lifetime
 		}
 	}
-	for _, offer := range e.Offers(s) {
+	for writer, offer := range e.Offers(s) {
+		o.ForVisitors = writer == record.Visitors && (o.Withdraw || o.ForVisitors)
 		add(offer)
+		if writer != record.User {
+			o.Leased = true
+			continue
+		}
+		o.Own = &Intent{Addresses: offer.Addresses, Lifetime: offer.Lifetime, Renew: offer.Renew}
+		if !offer.Renew && offer.Until != 0 {
+			o.Own.Lifetime = min(max(time.UnixMilli(offer.Until).Sub(s.Now), time.Second), offer.Lifetime)
+		}
 	}
 	if users := e.Word(record.User).Offers; o.Withdraw && len(users) > 0 {
 		add(users[0]) // It has run out, which is no withdrawal.
@@ -119,6 +134,12 @@ func (e *entry) view(s ledger.Setting) Owned {
 		o.Ends = time.Time{}
 	}
 	o = o.At(s.Now)
+	switch {
+	case e.twins:
+		o.Err = ErrTwin
+	case e.IsSetAside():
+		o.Saved, o.Err = false, ErrMissing
+	}
 	if e.unsigned {
 		o.Record = record.Record{}
 	}

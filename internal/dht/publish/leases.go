@@ -2,7 +2,6 @@ package publish
 
 import (
 	"iter"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,7 +31,7 @@ func (p *Publisher) Leased() iter.Seq2[record.Key, *ledger.Row] {
 func (p *Publisher) Mixed() iter.Seq[*ledger.Row] {
 	return func(yield func(*ledger.Row) bool) {
 		for _, e := range p.shelf.byPlace.Values() {
-			if e.Mixed && e.key.Kind == record.Provider && !yield(&e.Row) {
+			if e.MayMixLeases() && e.key.Kind == record.Provider && !yield(&e.Row) {
 				return
 			}
 		}
@@ -98,69 +97,14 @@ func (e *entry) tellWaiters(err error) {
 	}
 }
 
-// Slept takes a time for which the machine did, and so the timers by which its programs renew their leases.
-func (p *Publisher) Slept(d time.Duration) {
-	p.steps.datedFrom += d.Milliseconds()
-	for _, e := range p.shelf.leased.Values() {
-		if e.key.Kind != record.Name && e.Sleep(d) { // An IPNS record ends when it says.
-			p.write(e)
-		}
-	}
-}
-
-// clockSteps is what it takes to keep the ends of leases true when the clock is set back.
-type clockSteps struct {
-	// datedFrom is since when leases are known to be dated by the present clock, in Unix milliseconds. That is the start,
-	// until peers have agreed with the clock: an earlier run's may have been right where this one is fast.
-	datedFrom int64
-	// unconfirmed is by how much it has been set back without peers bearing that out. On disk the leases end so much
-	// later, since the next run may have the earlier clock again.
-	unconfirmed time.Duration
-}
-
-// always is before any date of a clock's, with room for its steps.
-const always = math.MinInt64 / 2
-
-// SetBack takes a step of the clock, after which each lease has as long left as before.
-func (p *Publisher) SetBack(d time.Duration) {
-	for _, e := range p.shelf.leased.Values() {
-		if e.key.Kind != record.Name {
-			e.Row = e.Shift(-d, p.steps.datedFrom)
-		}
-	}
-	p.steps.datedFrom -= d.Milliseconds()
-	p.steps.unconfirmed += d
-}
-
-// confirmSteps writes down as much of the steps back as peers have agreed with.
-func (p *Publisher) confirmSteps() {
-	agreed, ok := p.env.AgreedNow()
-	if !ok {
-		return
-	}
-	was := p.steps.unconfirmed
-	p.steps = clockSteps{always, min(was, max(agreed.Sub(p.env.Now()), 0))}
-	if p.steps.unconfirmed < was {
-		for _, e := range p.shelf.leased.Values() {
-			p.write(e)
-		}
-	}
-}
-
-// rowForDisk returns e's row as the next run should find it.
-func (p *Publisher) rowForDisk(e *entry) *ledger.Row {
-	if p.steps.unconfirmed == 0 || e.key.Kind == record.Name {
-		return &e.Row
-	}
-	return new(e.Shift(p.steps.unconfirmed, p.steps.datedFrom))
-}
-
 // permits has the IPs at which the leases of each source may be published. One without any is suspended.
 type permits map[string][]netip.Addr
 
 func (ps permits) of(source string, ips record.IPs) ledger.Permit {
 	allowed, decided := ps[source]
 	switch {
+	case source == ledger.Unplaced && ps.suspendAny():
+		return ledger.Suspended // It may be that program's.
 	case !decided:
 		return ledger.Undecided
 	case len(allowed) == 0:
@@ -169,6 +113,15 @@ func (ps permits) of(source string, ips record.IPs) ledger.Permit {
 		return ledger.Undecided
 	}
 	return ledger.Permitted
+}
+
+func (ps permits) suspendAny() bool {
+	for _, allowed := range ps {
+		if len(allowed) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Permit lets the leases of a source be published for as long as the peer has no public IP but those given.

@@ -1,14 +1,18 @@
 package publish
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/consign"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -33,7 +37,7 @@ type lot struct {
 	// job is charged with all that is sent for them.
 	job *rpc.Job
 	// ready are those whose versions are on disk. preparing counts the others, and unfinished both.
-	ready                 []*attempt
+	ready                 []consign.Item
 	preparing, unfinished int
 	sent                  bool
 	endTurn               func()
@@ -51,7 +55,7 @@ func (p *Publisher) phaseOf(point keyspace.Point) float64 {
 
 // goesInLot reports whether e's turn is for a lot.
 func (p *Publisher) goesInLot(e *entry) bool {
-	if !p.isLibrary() || p.Young() || !p.Introduced() {
+	if v := p.View(); !p.isLibrary() || v.Lists != view.Mature || v.Unvouched {
 		return false
 	}
 	// An offer of its own is quicker, while few others wait.
@@ -81,7 +85,10 @@ func (p *Publisher) beginLot(first *entry) {
 			entries = append(entries, e)
 		}
 	}
-	l := &lot{p: p, job: p.backlogJob(), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first)}
+	p.backlog.Carries(p.env.Now(), p.Finder.Endpoint.Takes, len(entries))
+	l := &lot{
+		p: p, job: p.backlogJob(false), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first),
+	}
 	for _, e := range entries {
 		p.wake(e)
 		p.backlog.Remove(e)
@@ -108,7 +115,7 @@ func (l *lot) finished(a *attempt) {
 		l.job.Over = true
 		l.p.backlog.Refund(l.p.env.Now(), l.p.Finder.Endpoint.Takes, l.job.Sent)
 		l.endTurn()
-	} else if !l.sent && !slices.Contains(l.ready, a) {
+	} else if !l.sent && !slices.Contains(l.ready, consign.Item(a)) {
 		l.prepared()
 	}
 }
@@ -117,70 +124,66 @@ func (l *lot) prepared() {
 	l.preparing--
 	if l.preparing == 0 {
 		l.sent = true
-		l.p.withDistrict(l.job, l.ready[0].entry.point, l.send)
+		l.p.sender.Send(l.job, l.ready)
 	}
 }
 
-// send puts the records into consignments. One is enough unless they are long.
-func (l *lot) send(d *district) {
-	c := l.p.newConsignment(l.job, d)
-	for _, a := range l.ready {
-		var home []wire.Prefix
-		if d.question.District().Has(a.entry.point) {
-			home = d.home(a.entry.point, l.p.Table.Size())
-		}
-		if len(home) == 0 {
-			a.fallShort()
-			continue
-		}
-		for !c.add(a, home) {
-			c.start()
-			c = l.p.newConsignment(l.job, d)
-		}
-	}
-	c.start()
-}
+// Record, Point, IsNew, Consigned and FallShort make an attempt a consign.Item.
+func (a *attempt) Record() record.Record { return a.record }
 
-// consigned takes the end of the attempt's consignment. tried says that enough delegates have tried the whole home.
-func (a *attempt) consigned(t *tally, tried bool) {
-	p := a.p
-	saved := tried && t.quorate() && !p.Finder.MayAllBeSybilsByPolls(t.signed())
-	onlyOurs := len(t.home) == 1 && t.home[0] == wire.PrefixOf(p.env.Self.Position)
-	findable := t.exhausted() && !onlyOurs
+func (a *attempt) Point() keyspace.Point { return a.entry.point }
+
+func (a *attempt) IsNew() bool { return a.kind() == first }
+
+// Consigned takes the end of the attempt's consignment. An offer of its own can deal with more than a lot can.
+func (a *attempt) Consigned(t *consign.Tally, w *quorum.Write) {
+	err := w.Verdict()
+	findable := errors.Is(err, ErrFewHolders) && !errors.Is(err, quorum.ErrMayAllLie)
 	switch {
 	case a.job.Over:
 	case a.refuted:
 		a.fail(errLostCount)
-	case !saved && t.full() > min(len(t.home), keyspace.K)-record.Quorum && 2*t.full() > len(t.home):
-		a.fail(tooManyFull(t.full()))
-	case !saved && !findable:
-		a.fallShort()
+	case errors.Is(err, quorum.ErrNoRoom):
+		a.fail(err)
+	case err != nil && !findable:
+		a.noteDelivered(w)
+		a.FallShort()
 	case a.stale():
 		a.fail(errStale)
-	case saved:
-		a.reach(ledger.Saved, p.missedIn(t), nil)
-		a.saved(t.closest())
+	case err == nil:
+		a.reach(ledger.Saved, a.p.missedIn(t, w), nil)
+		a.saved(t.Signatures())
 	default:
 		a.reach(ledger.Findable, nil, nil)
-		a.fail(shortOfHolders(a.record, tooFewAnswer(len(t.home))))
+		a.fail(err)
+	}
+}
+
+// noteDelivered takes a renewal whose signers may not be the closest. It goes alone for its receipts, but readers get
+// it meanwhile, so it must not come before records that would really expire.
+func (a *attempt) noteDelivered(w *quorum.Write) {
+	e := a.entry
+	onlyRenews := a.continues && !e.Owed && a.record == e.Version
+	if onlyRenews && w.Signers() >= record.Quorum {
+		e.Lapses = a.record.Expires().UnixMilli()
 	}
 }
 
 // missedIn returns the members who have not signed, if the signers are so few that they may all be Sybils.
-func (p *Publisher) missedIn(t *tally) (missed []wire.Contact) {
-	if t.signed() >= lookup.Quorum {
+func (p *Publisher) missedIn(t *consign.Tally, w *quorum.Write) (missed []wire.Contact) {
+	if w.Signers() >= lookup.Quorum {
 		return nil
 	}
-	for i, prefix := range t.home {
-		if member, listed := p.Table.At(prefix); listed && !t.verdicts[i].Held() {
+	for _, prefix := range t.Unsigned() {
+		if member, listed := p.Table.At(prefix); listed {
 			missed = append(missed, member)
 		}
 	}
 	return missed
 }
 
-// fallShort ends an attempt in a lot, and leaves its key to go alone. Nothing has failed yet, so nobody is told.
-func (a *attempt) fallShort() {
+// FallShort ends an attempt in a lot, and leaves its key to go alone. Nothing has failed yet, so nobody is told.
+func (a *attempt) FallShort() {
 	if a.job.Over {
 		return
 	}

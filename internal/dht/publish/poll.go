@@ -2,8 +2,10 @@ package publish
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -24,6 +26,9 @@ type poll struct {
 	differing []dissent
 	// present and absent count those who were expected to answer, and unready those who cannot say yet.
 	present, absent, unready int
+	// doubting counts those who can confirm no version from before their return. returned is the earliest date of that.
+	doubting int
+	returned time.Time
 	// cost is what it has sent. fruitful says that a row has been confirmed or mended because of it.
 	cost     int
 	fruitful bool
@@ -90,6 +95,7 @@ func (v *visit) poll(r keyspace.Range, divide division, polled func(*poll)) {
 	v.ask(q, first, func() {
 		q.cost = v.job.Sent - before
 		polled(q)
+		v.p.answerDoubts(q)
 		v.judge(q)
 	})
 }
@@ -143,9 +149,15 @@ func (v *visit) heard(q *poll, h holder, reply *wire.Packet) (more int) {
 			q.agree[i]++
 		}
 	}
+	if !audited.Returned.IsZero() && q.fewMembers {
+		if q.doubting == 0 || audited.Returned.Before(q.returned) {
+			q.returned = audited.Returned
+		}
+		q.doubting, more = q.doubting+1, 2
+	}
 	if audited.Differs == 0 {
 		q.agreeing++
-		return 0
+		return more
 	}
 	q.differing = append(q.differing, dissent{h.Contact, audited.Differs})
 	return 2
@@ -155,7 +167,7 @@ func (q *poll) answered() int { return q.agreeing + len(q.differing) }
 
 // deserted reports whether so few of the holders are left that all of those may be Sybils.
 func (q *poll) deserted() bool {
-	return len(q.unasked) == 0 && float64(q.present) < rpc.Plenty*float64(max(q.present+q.absent, 1))
+	return len(q.unasked) == 0 && float64(q.present) < threat.Plenty*float64(max(q.present+q.absent, 1))
 }
 
 // conclusive reports whether enough have answered to confirm a row from the disk, or all that a small network has.

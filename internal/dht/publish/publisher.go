@@ -6,9 +6,11 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"net/netip"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/consign"
 	"github.com/lanternway/lanternway/internal/dht/delegate"
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/env"
@@ -16,6 +18,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
@@ -54,6 +57,11 @@ type Needs struct {
 	Unmark func(record.Key, uint64)
 	// Member returns how to reach a member that the peer lists.
 	Member func(keyspace.Point) (wire.Contact, bool)
+	// Attendance counts the members of its zone that the peer takes to be there, and those that it remembers. Both count
+	// the peer itself if it is one.
+	Attendance func() (answering, known int)
+	// Known yields the positions of those that it remembers.
+	Known iter.Seq[keyspace.Point]
 	// Lists reports whether the peer lists all members around a point.
 	Lists func(keyspace.Point) bool
 	// Addresses returns how others see the peer.
@@ -64,14 +72,8 @@ type Needs struct {
 	ClockAhead func() time.Duration
 	// Heard returns when another peer was last heard from.
 	Heard func() time.Time
-	// Introduced reports whether the peer has reason to think that it sees the real network.
-	Introduced func() bool
-	// Young reports whether the peer's lists are too new to be relied on alone.
-	Young func() bool
-	// CatchingUp reports whether the peer has just started or come back, is no client, and has not caught up yet.
-	CatchingUp func() bool
-	// Alone reports whether the peer is the first of its network, and nobody has joined it yet.
-	Alone func() bool
+	// View says how far the peer can trust what it sees.
+	View view.Source
 	// Newborn says that the peer has never run before.
 	Newborn bool
 	// TimedOut returns the likeliest reason why peers have not answered.
@@ -105,13 +107,20 @@ type Publisher struct {
 	heldBack bool
 	auditor  auditor
 	permits  permits
-	steps    clockSteps
+	clock    leaseClock
+	copy     copyState
+	twin     Twin
+	afresh   afresh
 	// foreign are the pointers of other identities, which stay on disk as they are in case their owner comes back.
 	foreign []disk.Entry
 
-	surveys   []survey
-	growth    growth
-	districts districts
+	// departed has when each member was last waited out. See departed.go.
+	departed recent.Map[keyspace.Point, time.Time]
+
+	flight  flight
+	surveys []survey
+	growth  growth
+	sender  *consign.Sender
 
 	// calls numbers the user's calls, so that those under one key take effect in order.
 	calls uint64
@@ -120,6 +129,8 @@ type Publisher struct {
 	onTrial []*attempt
 	// started is when the peer did, unless it is Newborn, and online when it could first sign anything.
 	started, online time.Time
+	// onlineByPeers is online by the agreed time.
+	onlineByPeers time.Time
 	// resuming counts the calls of Resume that have yet to get through all rows.
 	resuming int32
 	// resumedTo is how far the pass has come, and resumeAgainTo how far it had at the last call.
@@ -142,15 +153,25 @@ func NewPublisher(n Needs) *Publisher {
 	if !n.Newborn {
 		p.started = p.env.Now()
 	}
-	p.steps.datedFrom = p.env.Now().UnixMilli()
 	p.timer.Fire = p.work
-	p.districts.contacted = recent.New[netip.AddrPort, time.Time](entriesKept)
+	p.sender = consign.NewSender(consign.Needs{
+		Finder: n.Finder, Table: n.Table, Delegate: n.Delegate, View: n.View, ReservationTime: p.reservationTime,
+		Contacted: func() { p.backlog.Contacted(p.env.Now(), 1) },
+	})
+	p.departed = recent.New[keyspace.Point, time.Time](departedKept)
 	p.auditor.start(p)
 	p.env.OnClockChange(func() {
+		p.noteOnline()
 		p.confirmSteps()
 		p.Resume()
 	})
 	return p
+}
+
+func (p *Publisher) noteOnline() {
+	if now, agreed := p.env.AgreedNow(); agreed && p.online.IsZero() {
+		p.online, p.onlineByPeers = p.env.Now(), now
+	}
 }
 
 // Publish saves a new version of one of the peer's provider records, and calls done once.
@@ -236,7 +257,10 @@ func (p *Publisher) setting() ledger.Setting {
 	permit := func(source string) ledger.Permit { return p.permits.of(source, ips) }
 	now := p.env.Now()
 	agreed, _ := p.env.AgreedNow()
-	return ledger.Setting{Now: now, Ahead: now.Sub(agreed), IPs: ips, MaxLifetime: p.env.Rules.MaxLifetime, Permit: permit}
+	return ledger.Setting{
+		Now: now, Ahead: now.Sub(agreed), IPs: ips, MaxLifetime: p.env.Rules.MaxLifetime, Permit: permit,
+		ConfirmedFrom: p.afresh.from(agreed),
+	}
 }
 
 // Marked returns the high-water mark that the row under key keeps, or 0.
@@ -327,20 +351,31 @@ func (p *Publisher) entryFor(key record.Key) *entry {
 	return p.signAgain(e)
 }
 
+// isOwn reports whether the peer's identity has signed r under key. Its date does not matter, since a fast clock may
+// have signed it.
+func (p *Publisher) isOwn(key record.Key, r record.Record) bool {
+	if r.Key() != key || r.Owner() != p.env.Self.Key {
+		return false
+	}
+	err := p.env.VerifyRecord(r)
+	return err == nil || errors.Is(err, record.ErrFuture)
+}
+
 // learn takes a version that a holder says the peer signed under e's key. It reports whether the peer did, and whether
-// e's own version fails to account for it. The date of such a version does not matter, since a fast clock may have
-// signed it.
+// e's own version fails to account for it.
 func (p *Publisher) learn(e *entry, r record.Record) (genuine, news bool) {
-	if r.Key() != e.key || r.Owner() != p.env.Self.Key {
-		return false, false
-	}
-	if r == e.Version {
+	switch {
+	case r == e.Version:
 		return true, false
-	}
-	if err := p.env.VerifyRecord(r); err != nil && !errors.Is(err, record.ErrFuture) {
+	case !p.isOwn(e.key, r):
 		return false, false
+	case p.isTwins(e, r):
+		news = p.learnFromTwin(e, r)
+	default:
+		p.noteOriginal(r)
+		news = e.Learn(r, p.setting())
 	}
-	if !e.Learn(r, p.setting()) {
+	if !news {
 		return true, false
 	}
 	if e.trial != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -60,8 +61,8 @@ func sceneOn(net *rpctest.Network, members int, others ...func(*rpctest.Network,
 	s.Publisher = NewPublisher(Needs{
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)}, Journal: journal,
 		Mark:      func(_ []record.Record, then func(error)) { journal.WhenDurable(journal.Written(), then) },
-		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, Introduced: book.Introduced, TimedOut: func() error { return errSilence },
-		Alone: no, Young: no, CatchingUp: no, AddressInDoubt: no, Member: m.ContactAt, Lists: m.Knows, Heard: us.Env.Now,
+		Addresses: func() []netip.AddrPort { return []netip.AddrPort{us.Addr} }, View: view.Sound, TimedOut: func() error { return errSilence },
+		AddressInDoubt: no, Member: m.ContactAt, Lists: m.Knows, Heard: us.Env.Now,
 		ClockAhead: func() time.Duration { return 0 }, Seen: func(record.Key) uint64 { return 0 },
 		Unmark: func(record.Key, uint64) {},
 	})
@@ -168,7 +169,7 @@ func TestARecordIsNotCalledSavedWithoutGoodReason(t *testing.T) {
 		"seven answer":                        {func(s *scene) { serve(s.holders[7:], rpctest.Silent) }, ErrNotSaved},
 		"the closest 13 refuse":               {func(s *scene) { serve(s.holders[:13], rpctest.Always(&wire.Refusal{Reason: wire.Full})) }, ErrNotSaved},
 		"17 receipts are false":               {func(s *scene) { serve(s.holders[7:], rpctest.Always(&wire.Stored{})) }, ErrNotSaved},
-		"the owner may be seeing only Sybils": {func(s *scene) { s.Introduced = func() bool { return false } }, ErrUnintroduced},
+		"the owner may be seeing only Sybils": {func(s *scene) { s.View = func() view.View { return view.View{Unvouched: true} } }, ErrUnintroduced},
 		"all sign and none keeps it": {func(s *scene) {
 			for _, node := range s.holders {
 				node.Serve = func(q *rpc.Inquiry) {
@@ -428,7 +429,7 @@ func TestARenewalThatIsAboutToLapseDoesNotWaitForANewKey(t *testing.T) {
 			}
 		}
 	}
-	s.CatchingUp = func() bool { return true }
+	s.View = func() view.View { return view.View{Holding: view.CatchingUp} }
 	s.Entrust([]Intent{stuck}, func(error) {})
 	s.Until(Deadline, func() bool { return !s.Latest(brief.Key).Live(s.env.Now()) })
 	if !s.Latest(brief.Key).Live(s.env.Now()) {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -120,7 +121,7 @@ func (c *recount) beginBlock(point keyspace.Point) {
 		h := &headcount{recount: c, job: job, question: p.auditor.question(r, isHeld, evenly(wire.MaxAuditParts))}
 		h.unasked, h.agree = p.auditor.holdersOf(block, members), make([]int, len(h.question.Parts))
 		home := max(len(members), min(int(p.Finder.Directory.Size()), membership.HomeSize))
-		h.wanted = max(int(math.Ceil(rpc.Plenty*float64(home))), witnesses)
+		h.wanted = max(int(math.Ceil(threat.Plenty*float64(home))), witnesses)
 		h.done = func() {
 			job.Over = true
 			p.env.After(mendShare*recountWindow*p.Finder.Endpoint.Takes(sent), func() {
@@ -210,7 +211,7 @@ func (c *recount) remedy(e *entry, holders int) repetition {
 func (a *attempt) spread() {
 	f, beyond := a.p.Finder, &wire.Find{Point: a.entry.point, Ring: 1}
 	members := f.Directory.List(beyond, f.Endpoint.Families, membership.HomeSize).Contacts
-	a.p.askAll(a.job, members, &wire.Store{Record: a.record}, func(map[wire.Contact]*wire.Packet) {
+	a.p.Finder.Endpoint.CallAll(a.job, members, &wire.Store{Record: a.record}, func(map[wire.Contact]*wire.Packet) {
 		a.finish(Outcome{})
 	})
 }

@@ -35,9 +35,7 @@ type resting struct {
 // have leases, or that may have some mixed in.
 func (e *entry) mayRest() bool {
 	busy := e.attempts > 0 || e.trial != nil || len(e.waiters) > 0
-	users := e.Word(record.User).Offers
-	mixed := e.Mixed && len(users) > 0 && !users[0].Renew
-	needed := busy || mixed || e.HasLeases()
+	needed := busy || e.MayMixLeases() || e.HasLeases()
 	return e.key.Kind == record.Provider && len(e.Label) <= maxLabel && !needed
 }
 

@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lanternway/lanternway/internal/dht/lookup"
-	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/record"
@@ -18,40 +17,8 @@ import (
 // not saved only because the closest members will not sign.
 var ErrObstructed = errors.New("IDs crowd around the key, and will not sign")
 
-// obstructed reports whether a crowd keeps the receipts from the offer, so that more time would hardly help. One
-// that is silent is waited out only if all of it can be asked, since nothing less shows that it is out of reach.
-func (o *offer) obstructed() bool {
-	l := o.lookup
-	if o.shortfall() == nil {
-		return false
-	}
-	if l.Crowded() {
-		return !l.Canvassed() || refusers(o.byDistance()) > maxUnsigned
-	}
-	// Readers rely on this home, so its other members must have the record. And the refusers must be
-	// an addition to it, or they may be honest members who are about to catch up.
-	members := o.byDistance()
-	refusing := refusers(members)
-	if refusing <= maxUnsigned || !o.shown || len(o.receipts) < record.Quorum {
-		return false
-	}
-	inHome := countHome(members, o.point, o.size())
-	return inHome > byChance || inHome-refusing >= membership.HomeSize
-}
-
-// refusers counts the members who have replied without signing, and are closer than the last signer of a quorum.
-// They must be in order of distance.
-func refusers(members []*lookup.Peer) (n int) {
-	signers := 0
-	for _, p := range members {
-		if p.Replica {
-			signers++
-		} else if signers < record.Quorum && p.Outcome == lookup.Refused && !hasLeft(p) {
-			n++
-		}
-	}
-	return n
-}
+// obstructed reports whether a crowd keeps the receipts from the offer, so that more time would hardly help.
+func (o *offer) obstructed(w *quorum.Write) bool { return o.kind != repeated && w.Obstructed(o.shown) }
 
 // A salting is the writing of the salted homes. It goes on beside the offer to home 0, since
 // a Sybil there could otherwise have its own records at the salted homes first.
@@ -87,7 +54,7 @@ func (o *offer) salt() {
 // conclude ends an offer whose home 0 has come to err. A crowded one
 // has the salted homes written even without its receipts, since readers will look there.
 func (o *offer) conclude(err error) {
-	obstructed := o.obstructed()
+	obstructed := o.obstructed(o.result)
 	if obstructed || o.lookup.Capacity(routing.Writers) == 0 {
 		o.salt()
 	}

@@ -7,8 +7,11 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -34,11 +37,11 @@ func (p *Publisher) reconsider(e *entry) {
 		return
 	}
 	s := p.settingFor(e)
-	if p.env.ClockIsAgreed() {
+	if p.env.ClockIsAgreed() && p.clock.agreed {
 		e.Shorten(s, clockSlack)
 	}
 	var next time.Time
-	e.task, next = e.Due(s, p.phaseOf(e.point))
+	e.task, next = p.due(e, s)
 	if !e.Guards(s.Now) {
 		e.again = noRepeat
 	}
@@ -76,8 +79,11 @@ func (e *entry) nextTurn(s ledger.Setting) (at time.Time, wanted bool) {
 	case e.current != nil:
 		// Receipts may take longer than a short-lived version lasts, and its holders need the next one all the same.
 		lifetime := e.Lifetime(s)
-		if lifetime == 0 || !e.current.signed || e.current.record != e.Version {
+		if lifetime == 0 || e.current.record.IsZero() || e.current.record != e.Version {
 			return at, false
+		}
+		if e.task == ledger.Renew && e.current.call == 0 && !e.RanksLow(s) {
+			return at, true
 		}
 		return e.Version.Expires().Add(-lifetime/3 - s.Behind()), true
 	case e.task != ledger.Nothing:
@@ -122,7 +128,8 @@ func (e *entry) isInPlace(s ledger.Setting) bool {
 
 // isOver reports whether e may be forgotten. A clock alone is not enough for that, since it may be wrong.
 func (p *Publisher) isOver(e *entry, s ledger.Setting) bool {
-	if e.task != ledger.Nothing || e.attempts > 0 || e.Stands(s) {
+	offers := e.Stands(s) || e.IsSetAside()
+	if e.task != ledger.Nothing || e.attempts > 0 || offers {
 		return false
 	}
 	if e.Version.IsZero() {
@@ -172,14 +179,14 @@ func (p *Publisher) holdsBack() bool {
 		running = p.renewing // It does not wait for less urgent work to end.
 	}
 	// The holders may have been away with us. They then sign nothing, and need their uplinks to catch up.
-	if running > 0 && p.CatchingUp() {
+	if running > 0 && p.View().Holding != view.Current {
 		return true
 	}
 	// Strain may last for good, as on a slow line, and must not let records expire.
 	if ep := p.Finder.Endpoint; ep.Strained() && !p.backlog.Pressed(p.env.Now(), Deadline) {
 		return running > 0 || ep.Defers()
 	}
-	return running >= youngWindow && (p.Young() || p.Finder.Endpoint.Backlogged())
+	return running >= youngWindow && (p.View().Lists != view.Mature || p.Finder.Endpoint.Backlogged())
 }
 
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
@@ -201,23 +208,32 @@ func (p *Publisher) work() {
 		if !rushed && p.goesInLot(e) {
 			p.beginLot(e)
 		} else {
-			p.begin(e)
+			p.begin(e, rushed)
 		}
 	}
 }
 
-// begin gives e a turn of its own.
-func (p *Publisher) begin(e *entry) {
+// begin gives e a turn of its own. rushed says that only a few records are about to lapse.
+func (p *Publisher) begin(e *entry, rushed bool) {
 	if p.isLibrary() && !p.Lists(e.point) {
 		p.backlog.Contacted(p.env.Now(), routing.Paths+membership.HomeSize)
 	}
-	job := p.backlogJob()
-	job.Lapsing = e.task != ledger.Nothing && time.UnixMilli(e.Lapses).Sub(p.env.Now()).Abs() < Deadline
+	job := p.backlogJob(rushed)
+	// While receipts come too late, holders have the last version and not only the last that was saved.
+	left := time.UnixMilli(e.Lapses).Sub(p.env.Now()).Abs()
+	if e.Reached > 0 {
+		left = min(left, e.Version.Expires().Sub(p.env.Now()).Abs())
+	}
+	job.Lapsing, job.Imminent = e.task != ledger.Nothing && left < Deadline, left < Deadline/3
+	if rushed && job.Lapsing && job.Imminent {
+		// As background work it would wait behind repair and gossip at both ends, and be refused its retries.
+		job.Purpose = wire.ForPublish
+	}
 	p.takeTurn(p.newAttempt(job, e), p.turnBegun(e))
 }
 
-func (p *Publisher) backlogJob() *rpc.Job {
-	return &rpc.Job{Purpose: wire.ForRenewal, Sending: p.backlog.Meter(p.env.Now, p.Finder.Endpoint.Takes)}
+func (p *Publisher) backlogJob(rushed bool) *rpc.Job {
+	return &rpc.Job{Purpose: wire.ForRenewal, Sending: p.backlog.Meter(p.env.Now, p.Finder.Endpoint.Takes, rushed)}
 }
 
 // takeTurn starts an attempt from the backlog.
@@ -226,7 +242,7 @@ func (p *Publisher) takeTurn(a *attempt, done func()) {
 	if e.task == ledger.Nothing && e.current == nil {
 		// It is saved already, so one offer is enough. Retries would multiply the traffic just when the network fails.
 		a.record, a.tries, a.repeat = e.Version, retries, true
-	} else if e.current != nil && background(e.current.job) {
+	} else if e.current != nil && e.current.givesWay() {
 		defer e.current.fail(errOvertaken)
 	}
 	a.again, e.again = e.again, noRepeat
@@ -250,7 +266,9 @@ func (p *Publisher) turnBegun(e *entry) (end func()) {
 // Resume has all that is due worked out again, and tried without delay. It is for when the peer has been asleep
 // or cut off, its clock or its address has changed, or its disk takes writes again.
 func (p *Publisher) Resume() {
-	p.surveys, p.districts.kept, p.districts.near = nil, nil, nil
+	p.surveys = nil
+	p.sender.Forget()
+	p.flight = flight{}
 	p.auditor.hurry()
 	p.resuming++
 	if p.resuming == 1 {
@@ -313,10 +331,13 @@ func (p *Publisher) Review(members func() int) {
 	}
 	p.unanswered = !answered
 	p.reviewWhere()
+	p.reviewClock()
+	p.reviewCopy()
 	if !p.short || members() < record.Quorum {
 		return
 	}
-	hopeless := p.Finder.MayAllBeSybilsByPolls(min(members(), keyspace.K))
+	hopeless := threat.MayAllBeSybils(min(members(), keyspace.K), p.Finder.Directory.Size(),
+		p.Finder.Endpoint.Gauge.ResponseRate())
 	if hopeless || p.env.Since(p.doubtedSigners).Abs() < Deadline/2 {
 		return
 	}
@@ -325,7 +346,7 @@ func (p *Publisher) Review(members func() int) {
 		if e.Stage == ledger.Held || e.Stage == ledger.Findable {
 			e.Stage = ledger.Signed
 		}
-		if errors.Is(e.err, errFewAnswer) {
+		if errors.Is(e.err, quorum.ErrFewAnswer) {
 			e.retry = time.Time{}
 		}
 		p.reconsider(e)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -81,6 +82,10 @@ func (p *Publisher) Restore(stored disk.Entry) (foreign bool, err error) {
 	case !row.Version.IsZero() && row.Version.Owner() != self:
 		row, foreign = row.Inherit(), true
 	}
+	row.MarkEarlier()
+	if !row.Version.IsZero() {
+		p.copy.lastIssued = max(p.copy.lastIssued, row.Version.Issued().UnixMilli())
+	}
 	e := &entry{key: key, point: key.Point(p.env.Network, 0)}
 	e.Row, e.attacked, e.confirmation, e.marked = row, attacked, unconfirmed, row.Top
 	e.unwritten = foreign
@@ -113,6 +118,31 @@ const restoredTogether = 16_384
 
 // Restored must be called after the last call of Restore.
 func (p *Publisher) Restored() { p.shelf.resting.place() }
+
+// Notes returns what the publisher keeps on the shelf disk.Peers.
+func (p *Publisher) Notes() (notes []disk.Entry) {
+	if p.clock.note != (clockNote{}) {
+		notes = append(notes, noteEntry(leaseClockKey, p.clock.note))
+	}
+	if p.copy.inDoubt() {
+		notes = append(notes, p.copy.entry())
+	}
+	if e := p.copy.round.entry(); e.Value != "" {
+		notes = append(notes, e)
+	}
+	return notes
+}
+
+// RestoreNotes takes those of an earlier life, among the other entries of that shelf.
+func (p *Publisher) RestoreNotes(peers map[string]string) {
+	// A note that is missing or damaged says nothing.
+	_ = json.Unmarshal([]byte(peers[leaseClockKey]), &p.clock.note)
+	_ = json.Unmarshal([]byte(peers[copyKey]), &p.copy.copyNote)
+	_ = json.Unmarshal([]byte(peers[roundKey]), &p.copy.round.cleared)
+	if lost := !p.Newborn && p.shelf.len() == 0; lost || p.env.Copied {
+		p.beginDoubt()
+	}
+}
 
 // Assume takes on a record that has been signed, and that is offered unless it is saved. It is for simulations.
 func (p *Publisher) Assume(owned Owned) {

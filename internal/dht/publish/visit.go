@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -92,7 +93,7 @@ func (v *visit) next() {
 func (v *visit) judge(q *poll) {
 	p := v.p
 	var wrong []record.Key
-	judged := countdown{then: func() {
+	judged := env.Countdown{Then: func() {
 		if q.fruitful {
 			v.refund(2 * q.cost) // It pays for the questions that have led to it, too.
 		}
@@ -106,7 +107,7 @@ func (v *visit) judge(q *poll) {
 		switch {
 		case q.agree[i]+q.differ[i] == 0:
 		case q.differ[i] < q.agree[i]:
-			v.confirm(q, part.Range, judged.add())
+			v.confirm(q, part.Range, judged.Add())
 		case part.First < part.Last:
 			v.suspect = append(v.suspect, part.Range)
 		default:
@@ -116,9 +117,9 @@ func (v *visit) judge(q *poll) {
 		}
 	}
 	for lane := range slices.Chunk(wrong, max((len(wrong)+mendWindow-1)/mendWindow, 1)) {
-		v.mendEach(q, lane, judged.add())
+		v.mendEach(q, lane, judged.Add())
 	}
-	judged.start()
+	judged.Start()
 }
 
 func (v *visit) confirm(q *poll, r keyspace.Range, done func()) {
@@ -160,7 +161,7 @@ func (v *visit) mend(q *poll, key record.Key, done func()) {
 	}
 	job := &rpc.Job{Purpose: v.mending.Purpose, Sending: v.mending.Sending}
 	asked := q.differingAt(key.Point(p.env.Network, 0))
-	p.askAll(job, asked, request, func(replies map[wire.Contact]*wire.Packet) {
+	p.Finder.Endpoint.CallAll(job, asked, request, func(replies map[wire.Contact]*wire.Packet) {
 		if e, ok := p.find(key); ok {
 			v.mended(q, e, asked, replies)
 		}

@@ -80,6 +80,7 @@ func withAll(sources, more []string) []string {
 func (p *Publisher) settingFor(e *entry) ledger.Setting {
 	s := p.setting()
 	s.Confirmed = e.key.Kind != record.Provider || (e.confirmation < unconfirmed && p.hearsNetwork())
+	s.CopiedAt = p.copiedAt(e)
 	own := s.IPs
 	s.IPs = p.PublicIPs()
 	p.heldBack = p.heldBack || s.IPs != own
@@ -127,7 +128,8 @@ func (p *Publisher) sayWhere() {
 	e := p.entryFor(record.AddressOf(p.env.Self.Key))
 	current := !e.Version.IsZero() && e.Version.IPs() == p.PublicIPs()
 	said := e.Word(record.User).Fresh() || (e.confirmation != unconfirmed && len(e.Words) > 0)
-	if said && (current || e.task == ledger.Replace) {
+	isTrue := current || e.task == ledger.Replace
+	if e.twins || (said && isTrue) {
 		return
 	}
 	in := Intent{Lifetime: min(p.env.Rules.MaxLifetime, addressLifetime), Renew: true}

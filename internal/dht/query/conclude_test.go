@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/record"
@@ -15,7 +16,7 @@ import (
 // restart gives the reader new marks, with what the old ones had on disk.
 func (s *scene) restart() {
 	saved := s.Marks.Entries()
-	s.Marks = NewMarks(s.Finder.Env, s.journal)
+	s.Marks = marks.New(s.Finder.Env, s.journal)
 	for _, e := range saved {
 		s.Marks.Restore(e)
 	}

@@ -10,7 +10,7 @@ import (
 // Liars always have a page ready. Honest caches lack theirs while the group is new, or while their fills fail.
 // So where some caches lack the page, those may be all the honest ones, or they may be liars who only say so.
 // The larger side is far more likely to be the honest one, and a reader asks further groups until its lead leaves
-// no doubt. docs/caches.md derives the chance of an error.
+// no doubt. docs/design/odds.md has the chance of an error.
 
 // fewLacking caches without the page are hardly ever all the honest ones who answer, however many IDs have been placed.
 const fewLacking = 3

@@ -6,13 +6,13 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 )
 
 // This file works out how often a reader goes by groups in which no honest cache has the page. That is too rare to
 // count, so it puts every possible group to the reader's own rule, with that group's chance.
 
 const (
-	sybilMembers = 0.27
 	// heardInTime is the share of the listed honest members who answer within a reader's wait.
 	heardInTime = 0.75
 	// mostTries is how many groups a reader can try before its deadline.
@@ -34,12 +34,12 @@ func coldGroups() map[coldGroup]float64 {
 	for inRadius := range 3 * membership.HomeSize {
 		asked := max(inRadius, membership.HomeSize)
 		n := float64(asked)
-		honest := n * (1 - sybilMembers)
+		honest := n * (1 - threat.SybilMembers)
 		weight := poisson(membership.HomeSize, inRadius) / poisson(n, asked)
 		for warm := range asked + 1 {
 			for lacking := range asked - warm + 1 {
 				split := poisson(honest*heardInTime, lacking) * poisson(honest*(1-heardInTime), asked-warm-lacking)
-				chances[coldGroup{warm, lacking}] += weight * poisson(n*sybilMembers, warm) * split
+				chances[coldGroup{warm, lacking}] += weight * poisson(n*threat.SybilMembers, warm) * split
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/routing"
@@ -213,7 +212,7 @@ func TestAWalkDoesNotEndAtSaltedHomesThatAreStillBeingWritten(t *testing.T) {
 	t.Parallel()
 	s := newScene(denseSceneSize)
 	real, _ := s.versions(2 * wire.MaxLimit)
-	for _, home := range lookup.Level(1) {
+	for _, home := range record.Level(1) {
 		point := key.Point(s.Finder.Env.Network, home)
 		for _, node := range rpctest.Closest(point, s.nodes)[:2*membership.HomeSize] {
 			server := storage.NewServer(node.Env, node.Endpoint, disk.NewJournal(node.Env, new([]disk.Entry)), 1<<30)

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -34,6 +35,9 @@ func (s *search) wait(home *lookup.Lookup) time.Duration {
 	}
 	if !home.Crowded() {
 		return 0
+	}
+	if len(s.elders.Members) == 0 && home.LonersUnheard() {
+		return rpc.ReplyWait
 	}
 	asked, unheard := len(home.Members()), home.Unheard()
 	if len(s.elders.Members) > 0 {
@@ -87,7 +91,7 @@ func (a attendance) suffices() bool {
 	if a.quorate() {
 		return true
 	}
-	return float64(a.answered) >= rpc.Plenty*float64(a.expected) && a.answered > a.refused
+	return float64(a.answered) >= threat.Plenty*float64(a.expected) && a.answered > a.refused
 }
 
 func (s *search) isElder(p *lookup.Peer) bool { return isAmong(p, s.elders.Members) }

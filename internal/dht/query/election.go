@@ -25,12 +25,15 @@ const (
 	// senior is in the first half of most voters' pages.
 	senior
 	// backed has as many members of a dense home behind it as may be all the honest ones. See shield.
-	// So has the head of any page, where most voters have none or do not agree.
+	// So has one that both sides of such a home list, and the head of any page, where most voters have none or do
+	// not agree.
 	backed
 	// rivalSenior is in the first half of about two fifths of the pages. Only two sides can be that large, and a page has
 	// room for the seniors of both, so liars must outnumber honest voters by half again before a senior is left out.
 	rivalSenior
-	// common is on most voters' pages.
+	// common is on about two fifths of the pages. The reader draws their places itself, by the rank that honest holders
+	// go by, so liars do not win the lottery by listing the same owners for every reader. Those whom some voters call
+	// seniors go first. That gives a few liars nothing, since honest pages have such an owner too.
 	common
 	// rare is on fewer. Such owners share what is left in proportion to their voters, so that a few liars
 	// cannot hide what the last holder has.
@@ -61,7 +64,8 @@ func (t *tally) ranked(now time.Time) []*owner {
 	rivalVotes := t.rivalVotes(t.pages())
 	for _, o := range t.owners {
 		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
-		if t.page.Rank(o.tag) > t.page.After && (o.listed > 0 || o.live(now) || t.page.After > 0 && !o.best.IsZero()) {
+		cameUp := o.listed > 0 || o.live(now) || (t.page.After > 0 && !o.best.IsZero())
+		if (t.page.Rank(o.tag) > t.page.After && cameUp) || t.isAbout(o) {
 			if owners = append(owners, o); t.page.After == 0 {
 				o.standing, o.priority = elect(o, turnout, rivalVotes, t.page)
 				if narrow && o.standing == rare && slices.Contains(o.places, 1) {
@@ -137,12 +141,13 @@ func elect(o *owner, voters, rivalVotes int, page wire.Page) (standing, float64)
 		return firstChoice, -float64(firsts)
 	case median <= page.Seniors():
 		return senior, float64(median)
-	case o.backers >= fewestHonest:
+	case o.backers >= fewestHonest, o.unopposed:
 		return backed, -float64(o.backers)
 	case rival <= page.Seniors():
 		return rivalSenior, float64(rival)
-	case median <= page.Limit:
-		return common, float64(median)
+	case min(median, rival) <= page.Limit:
+		callSenior, _ := slices.BinarySearch(places, page.Seniors()+1)
+		return common, -float64(callSenior)
 	}
 	// Members of a crowded home count as one voter here, since they may have the only copies.
 	priority := float64(cmp.Or(o.listed, page.Limit+1))

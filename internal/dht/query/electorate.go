@@ -15,6 +15,9 @@ import (
 // fewestHonest is how few of a home's honest members chance leaves to be heard, but for once in 900 times.
 const fewestHonest = membership.HomeSize / 4
 
+// fewPlaces is how many owners two sides may differ about, beside the seniors, before a dense home counts as split.
+const fewPlaces = 4
+
 // enfranchise gives the replicas of one home a say in the order of the page, unless that home is crowded.
 func (t *tally) enfranchise(home *lookup.Lookup) {
 	voters := home.Voters(t.page.Salt)
@@ -51,12 +54,18 @@ func (t *tally) suffices(home *lookup.Lookup) bool {
 			}
 		}
 	}
-	for owner, votes := range callSenior {
-		if votes >= fewestHonest && len(long)-listers[owner] >= fewestHonest {
+	contested := 0
+	for owner, votes := range listers {
+		if votes < fewestHonest || len(long)-votes < fewestHonest {
+			continue
+		}
+		if callSenior[owner] >= fewestHonest {
 			return false
 		}
+		contested++
 	}
-	return true
+	// Honest members differ about a place or two of the lottery while owners come and go.
+	return contested <= fewPlaces
 }
 
 // hasRoom is suffices for a salted home, where it is no sign of honesty that nobody disagrees: the honest members may
@@ -119,6 +128,20 @@ func (t *tally) shield(home *lookup.Lookup) {
 	}
 }
 
+// noteUnopposed finds the owners that all but a few voters of home 0 list, so that both its sides do. They are on the
+// honest page, whereas a salted home has the order of whichever holder copied the key first, who may have missed one.
+func (t *tally) noteUnopposed(home *lookup.Lookup) {
+	voters, listers := t.pagesOf(home), map[record.Tag]int{}
+	for _, w := range voters {
+		for _, v := range w.claims[:w.onPage] {
+			listers[v.Owner]++
+		}
+	}
+	for tag, n := range listers {
+		t.owner(tag).unopposed = n >= lookup.Quorum && len(voters)-n < fewestHonest
+	}
+}
+
 // chooseElectorate gives the vote to the best of those whom a search has heard: home 0 as it was before a crowd came,
 // or else the salted homes that suffice, if they have been written. Failing both, it stays with the homes that have it.
 func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
@@ -129,6 +152,8 @@ func (t *tally) chooseElectorate(home *lookup.Lookup, s *search) {
 	t.anchors = t.pagesOf(home)
 	if home.Crowded() {
 		t.anchors = electorate
+	} else {
+		t.noteUnopposed(home)
 	}
 	if home.Crowded() && len(electorate) >= enoughVoters {
 		t.dismissCrowd(home, s)

@@ -115,7 +115,8 @@ func (b *batch) add(w *witness, o *owner, claim uint64) {
 		return alike && b.fits(f, claimed)
 	})
 	if i < 0 {
-		i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, rollCall: b.rollCall})
+		i = len(b.requests)
+		b.requests = append(b.requests, &followUp{to: w, get: w.about.get(), last: b.last, rollCall: b.rollCall})
 	}
 	f, have := b.requests[i], record.Version{Owner: o.tag, Seq: o.seq()}
 	f.get.Optional, f.owners, w.asked = optional, append(f.owners, o), append(w.asked, o.tag)
@@ -161,7 +162,8 @@ func (b *batch) recheck(o *owner) {
 		}
 		i := slices.IndexFunc(b.requests, func(f *followUp) bool { return f.to == w && f.recheck && len(f.get.Have) < wire.MaxLimit })
 		if i < 0 {
-			i, b.requests = len(b.requests), append(b.requests, &followUp{to: w, get: new(w.about), last: b.last, recheck: true})
+			i = len(b.requests)
+			b.requests = append(b.requests, &followUp{to: w, get: w.about.get(), last: b.last, recheck: true})
 		}
 		f := b.requests[i]
 		f.get.Optional, f.owners = true, append(f.owners, o)
@@ -182,6 +184,7 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*follow
 	if t.cached {
 		majority = max((b.voters+2)/3, 1)
 	}
+	var awaited []*owner
 	for _, o := range t.ranked(now) {
 		if solid == places {
 			break
@@ -209,9 +212,27 @@ func (t *tally) followUps(now time.Time, round int, random *rand.Rand) []*follow
 					b.add(w, o, 0)
 				}
 			}
+		case len(claiming) > 0:
+			awaited = append(awaited, o)
 		}
 	}
+	if !b.last && !t.hot && !t.cached {
+		b.anticipate(awaited)
+	}
 	return b.requests
+}
+
+// anticipate asks about owners that will have a place if their few claimants show them, which would otherwise take a
+// further round. They may be made up, so they only fill the room that is left in requests which go out anyway.
+func (b *batch) anticipate(owners []*owner) {
+	for _, o := range owners {
+		for _, w := range b.order {
+			hasRoom := func(f *followUp) bool { return f.to == w && b.fits(f, false) }
+			if w.owes(o.tag) && slices.ContainsFunc(b.requests, hasRoom) {
+				b.add(w, o, 0)
+			}
+		}
+	}
 }
 
 // leastClaim returns the lowest number that any witness claims for o, or 0.

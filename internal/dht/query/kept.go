@@ -11,7 +11,7 @@ func (g *Reading) takeKept() {
 		if o.best.IsZero() {
 			continue
 		}
-		if kept, ok := g.Marks.set.Latest(o.best, g.Marks.journal.Durable()); ok {
+		if kept, ok := g.Marks.Latest(o.best); ok {
 			o.best = kept
 		}
 	}

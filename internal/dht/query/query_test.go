@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/routing"
@@ -47,7 +48,7 @@ func sceneIn(net *rpctest.Network, members int) *scene {
 	m, book := membershiptest.NewGrid(s.nodes).Settle(us)
 	s.members, s.Reader = m, Reader{
 		Finder: lookup.Finder{Env: us.Env, Endpoint: us.Endpoint, Directory: routing.NewTable(us.Env, m, book)},
-		Marks:  NewMarks(us.Env, s.journal), Own: func(record.Key) record.Record { return record.Record{} },
+		Marks:  marks.New(us.Env, s.journal), Own: func(record.Key) record.Record { return record.Record{} },
 	}
 	net.Every(5*time.Millisecond, net.Rand, func() {
 		if !s.stalled {
@@ -405,7 +406,7 @@ func TestNoCallerIsShownARollbackEvenAfterARestart(t *testing.T) {
 	s.hold(s.nodes, newer...)
 	s.read(Query{})
 	saved := s.Marks.Entries()
-	s.Marks = NewMarks(s.Finder.Env, s.journal)
+	s.Marks = marks.New(s.Finder.Env, s.journal)
 	for _, e := range saved {
 		s.Marks.Restore(e)
 	}

@@ -18,7 +18,7 @@ const (
 	// which three quarters are clean, and a reader misses those in 8 draws once in 65,000 times.
 	proof = 8
 	// maxSampled bounds the homes that one reading visits: enough for each level, and the last one twice.
-	maxSampled = (lookup.Levels + 1) * proof
+	maxSampled = (record.Levels + 1) * proof
 	// lastFollowUps is how much of a reading's time a search leaves for the follow-ups.
 	lastFollowUps = 3 * time.Second
 )
@@ -34,10 +34,14 @@ type search struct {
 	sound []*lookup.Lookup
 }
 
-// whole reports whether the salted homes have shown all of the key. While it is being copied to one, any may lack some.
-func (s *search) whole() bool {
+// whyPartial returns NoReason if the salted homes have shown all of the key. While it is being copied to one, any may
+// lack some. Nor do they speak for silent holders at home, who may never have copied it.
+func (s *search) whyPartial(home *lookup.Lookup) Reason {
 	filling := slices.ContainsFunc(s.sufficient, func(l *lookup.Lookup) bool { return !l.Vouched() })
-	return !filling && slices.ContainsFunc(s.sound, (*lookup.Lookup).Whole)
+	if filling || home.LonersUnheard() || !slices.ContainsFunc(s.sound, (*lookup.Lookup).Whole) {
+		return lookup.SybilCluster
+	}
+	return lookup.NoReason
 }
 
 // crowded goes on to other homes. The key's own is heard out all the same, since it may have the only copies.
@@ -72,6 +76,11 @@ func (g *Reading) searchFurther() {
 	}
 	s := &search{sampler: sampler{rand: g.env.Rand}}
 	g.search = s
+	// Liars who split a home mostly contest the order at its salted homes too, so a second opinion is asked at once.
+	if g.seeksOnlyVotes() && !g.tally.thrifty {
+		s.extra = cleanHomes
+	}
+	g.home.ExpectElders()
 	g.env.After(max(g.env.Left(&g.deadline)-lastFollowUps, 0), func() { g.cutShort(s) })
 	roll := g.Finder.Elders(g.job, g.home.Point(), func(elders lookup.Elders) {
 		s.elders = elders
@@ -83,16 +92,40 @@ func (g *Reading) searchFurther() {
 	g.visitSalted()
 }
 
+// seeksOnlyVotes reports whether all of home 0 is asked, so that it shows every version as an ordinary home does. The
+// salted homes then only decide who has a place. A reader who searched further for no other reason can spare its uplink
+// their padding and most of their follow-ups: liars who wanted to hide a version would not have split the home.
+func (g *Reading) seeksOnlyVotes() bool {
+	return !g.home.Attacked() && g.home.Capacity(routing.Readers) > 0
+}
+
+// hurrySearch is called whenever one of a search's lookups has ended. If only votes are lacking, it spares the salted
+// homes most follow-ups, and does without the slowest of four.
+func (g *Reading) hurrySearch() {
+	s, onlyVotes := g.search, g.settled && g.seeksOnlyVotes()
+	for _, w := range g.tally.witnesses {
+		w.onlyVotes = onlyVotes && w.about.Point != g.home.Point()
+	}
+	onlySlowestLeft := g.open == 1 && s.out == 1 && s.clean > cleanHomes
+	if onlyVotes && onlySlowestLeft {
+		g.stopLookups()
+	}
+}
+
+func (g *Reading) stopLookups() {
+	for _, l := range g.lookups {
+		l.Stop()
+	}
+	g.open = 0
+}
+
 // cutShort ends a search that is still open when its time is up, if what has been heard will do.
 func (g *Reading) cutShort(s *search) {
 	searching := !g.stopped && g.search == s && g.open > 0
 	if !searching || !g.heardEnough() {
 		return
 	}
-	for _, l := range g.lookups {
-		l.Stop()
-	}
-	g.open = 0
+	g.stopLookups()
 	g.heardHomes()
 }
 
@@ -136,12 +169,12 @@ func (s *sampler) next() (record.Home, bool) {
 	if lacking <= 0 || s.failed+s.out >= maxSampled || s.out >= min(lacking+2*s.failed, proof) {
 		return 0, false
 	}
-	if spent := len(s.untried) == 0 || s.failedHere+s.out >= proof && s.level < lookup.Levels; spent {
-		if s.out > 0 || s.clean > 0 || s.level == lookup.Levels {
+	if len(s.untried) == 0 || (s.failedHere+s.out >= proof && s.level < record.Levels) {
+		if s.out > 0 || s.clean > 0 || s.level == record.Levels {
 			return 0, false
 		}
 		s.level, s.failedHere = s.level+1, 0
-		homes := lookup.Level(s.level)
+		homes := record.Level(s.level)
 		s.untried = env.Draw(s.rand, homes, len(homes))
 	}
 	home := s.untried[0]

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 )
 
 // sample runs a sampler to its end, with visits that end in random order.
@@ -28,14 +28,14 @@ func sample(dice *rand.Rand, crowded func(record.Home) bool) (visited, clean []r
 }
 
 func TestAReaderTakesTheWordOnlyOfHomesThatTheWriterFilled(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
-	for last := 1; last <= lookup.Levels; last++ {
+	dice := rand.New(rand.NewPCG(testseed.Mix(1), 2))
+	for last := 1; last <= record.Levels; last++ {
 		// The attacker has every level below the writer's last, and as much of that as lets the writer stop there.
-		homes := lookup.Level(last)
+		homes := record.Level(last)
 		crowded := func(home record.Home) bool { return home < homes[len(homes)/4] }
 		for range 1000 {
 			visited, clean := sample(dice, crowded)
-			if len(clean) == 0 || lookup.LevelOf(slices.Max(visited)) > last || len(visited) > 2*proof+proof*(last-1) {
+			if len(clean) == 0 || record.LevelOf(slices.Max(visited)) > last || len(visited) > 2*proof+proof*(last-1) {
 				t.Fatalf("the writer stopped at level %d, and the reader visited %v", last, visited)
 			}
 		}
@@ -43,13 +43,13 @@ func TestAReaderTakesTheWordOnlyOfHomesThatTheWriterFilled(t *testing.T) {
 }
 
 func TestTwoVisitsAreEnoughWhereNothingIsCrowded(t *testing.T) {
-	if visited, _ := sample(rand.New(rand.NewPCG(1, 2)), func(record.Home) bool { return false }); len(visited) != cleanHomes {
+	if visited, _ := sample(rand.New(rand.NewPCG(testseed.Mix(1), 2)), func(record.Home) bool { return false }); len(visited) != cleanHomes {
 		t.Errorf("it visited %v", visited)
 	}
 }
 
 func TestASamplerEndsAndRepeatsNoHomeThoughAllAreCrowded(t *testing.T) {
-	visited, _ := sample(rand.New(rand.NewPCG(1, 2)), func(record.Home) bool { return true })
+	visited, _ := sample(rand.New(rand.NewPCG(testseed.Mix(1), 2)), func(record.Home) bool { return true })
 	if n := len(visited); len(slices.Compact(slices.Sorted(slices.Values(visited)))) != n || n > int(record.MaxHome) {
 		t.Errorf("it visited %v", visited)
 	}

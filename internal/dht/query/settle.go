@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -145,7 +146,7 @@ func (t *tally) disputed(o *owner, untold bool, heeded func(*witness) bool) bool
 	if others == 0 || t.page.After > 0 && o.best.IsZero() {
 		return holdouts > others
 	}
-	return holdouts > max(others, min(len(t.witnesses), membership.HomeSize)/5)
+	return holdouts > max(others, min(len(t.witnesses), membership.HomeSize)/threat.OneIn)
 }
 
 // sides counts the voters who hold out about o, and those who have nothing more to say of it.

@@ -185,6 +185,26 @@ func TestEightReplayersAreNotBelievedOnAFullPageWhenAllHonestHoldersFallSilent(t
 	}
 }
 
+// Holders who list a version and never show it look like bluffers, who must not hold a page up. So ten replayers can
+// now and then pass an old version, but only if no honest holder comes back.
+func TestTenReplayersWinHardlyAnyOwnerOfAFullPageAndNoneIfAHolderComesBack(t *testing.T) {
+	const pages = 300
+	outdated := 0
+	for seed := range uint64(pages) {
+		_, old := readPast(10, seed, wire.MaxLimit, time.Hour)
+		outdated += old
+		if seed%10 != 0 {
+			continue
+		}
+		if _, old := readPast(10, seed, wire.MaxLimit, 2500*time.Millisecond); old > 0 {
+			t.Errorf("%d owners came old, though their holders were back", old)
+		}
+	}
+	if outdated > pages*wire.MaxLimit/100 {
+		t.Errorf("%d owners of %d pages came old", outdated, pages)
+	}
+}
+
 func TestReplayersAreNotBelievedWhenTheReadersLinkGoesDown(t *testing.T) {
 	s := newScene(24)
 	older, newer := s.versions(1)

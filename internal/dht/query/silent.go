@@ -2,6 +2,7 @@ package query
 
 import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -38,7 +39,7 @@ func (t *tally) vetoed(o *owner) bool {
 	}
 	protected := t.page.After == 0 && o.standing <= rivalSenior && others > enoughVoters
 	// Beside a lone survivor, the Sybils' share of a home would be most of the voters.
-	sybils := min(len(t.witnesses), membership.HomeSize) / 5
+	sybils := min(len(t.witnesses), membership.HomeSize) / threat.OneIn
 	return against > max(others, sybils) && !protected
 }
 

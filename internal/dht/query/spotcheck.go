@@ -180,6 +180,9 @@ func (g *Reading) spotCheck() bool {
 	if a == nil || len(a.holders) == 0 || !g.maySpotCheck() {
 		return false
 	}
+	if g.lacksOwn(a) {
+		return false
+	}
 	// Other readings may change the agreement meanwhile.
 	a = &agreement{versions: slices.Clone(a.versions), whole: a.whole, holders: a.holders}
 	var answers [spotChecks]*wire.Answer
@@ -204,6 +207,14 @@ func (g *Reading) spotCheck() bool {
 		})
 	}
 	return true
+}
+
+// lacksOwn reports whether the peer has published under the key since a was made. The few holders of a spot check may
+// be the very ones that have yet to hear of that.
+func (g *Reading) lacksOwn(a *agreement) bool {
+	own := g.Own(g.query.Key)
+	isLive := !own.IsZero() && own.Live(g.env.Now())
+	return isLive && a.whole && a.lacksOwner(agreedVersion{Version: own.Version()})
 }
 
 // confirm ends a reading whose spot check has found no change. The holders' answers give the owners their order.

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -46,21 +45,64 @@ func TestARecordIsNotDeniedWhileItIsLiveByMostHoldersClocks(t *testing.T) {
 	}
 }
 
-func TestAClockThatIsALittleFastSpoilsNoWalk(t *testing.T) {
-	s := newScene(24)
-	_, records := s.versions(3 * wire.MaxLimit)
-	s.hold(s.nodes, records...)
-	ending := s.Add(2).Sign(key, records[0].Expires().Sub(s.Now())+time.Second)
-	tamper(s.nodes, func(get *wire.Get, a *wire.Answer) bool {
-		if get.Limit > 0 && len(a.Records) > 1 {
-			a.Records = []record.Record{ending}
+// A record that has run out by the reader's clock cannot be returned. If it is live by everybody else's, the walk
+// must not pass for whole.
+func TestAWalkIsSpoiltOnlyByAClockThatIsFastBeyondTheSpreadOfOthers(t *testing.T) {
+	for spread, want := range map[time.Duration]error{30 * time.Second: nil, time.Second: ErrUnsure} {
+		s := newScene(24)
+		_, records := s.versions(3 * wire.MaxLimit)
+		s.hold(s.nodes, records...)
+		ending := s.Add(2).Sign(key, records[0].Expires().Sub(s.Now())+time.Second)
+		tamper(s.nodes, func(get *wire.Get, a *wire.Answer) bool {
+			if get.Limit > 0 && len(a.Records) > 1 {
+				a.Records = []record.Record{ending}
+			}
+			return true
+		})
+		s.Finder.Env.SetClockState(env.ClockAgreed)
+		s.Finder.Env.SetClockAhead(time.Minute)
+		s.Finder.Env.SetClockSpread(spread)
+		if all, err := s.walk(0); !errors.Is(err, want) || among(records, all) != len(records) {
+			t.Errorf("with clocks %v apart, the walk gave %d owners (%v)", spread, among(records, all), err)
 		}
-		return true
-	})
-	s.Finder.Env.SetClockState(env.ClockAgreed)
-	s.Finder.Env.SetClockAhead(time.Minute)
-	if all, err := s.walk(0); err != nil || among(records, all) != len(records) {
-		t.Errorf("the walk gave %d owners (%v)", among(records, all), err)
+	}
+}
+
+// The home answers at once again, but the owner's renewal was held up with everything else a moment ago.
+func TestAShortRecordThatIsRenewedIsNotDeniedJustAfterItHasRunOut(t *testing.T) {
+	for _, c := range []struct {
+		lifetime, ago time.Duration
+		renewed       bool
+		holders       int
+		want          error
+	}{
+		{30 * time.Second, time.Second, true, 24, ErrUnsure},
+		{30 * time.Second, 50 * time.Second, true, 13, ErrUnsure},
+		{30 * time.Second, 61 * time.Second, true, 24, ErrNotFound},
+		{30 * time.Second, time.Second, false, 24, ErrNotFound},
+		{30 * time.Second, time.Second, true, 12, ErrNotFound},
+		{5 * time.Second, 11 * time.Second, true, 24, ErrNotFound},
+		{time.Hour, time.Second, true, 24, ErrNotFound},
+	} {
+		s := newScene(24)
+		owner, expires := s.Add(2), s.Now().Add(-c.ago)
+		issued := expires.Add(-c.lifetime)
+		claim := record.Claim{Writer: record.User, Edit: record.Millis(issued), Until: expires}
+		if c.renewed {
+			claim.Lifetime, claim.Until = c.lifetime, time.Time{}
+		}
+		r, err := record.Draft{
+			Key: key, Owner: owner.Key, Seq: record.SeqAt(issued), Issued: issued, Expires: expires, Keep: expires,
+			Claims: []record.Claim{claim},
+		}.Sign(owner.Env.Network, owner.Env.Keys)
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer := wire.Answer{Replica: true, Whole: true, Others: []record.Version{r.Version()}, Records: []record.Record{r}}
+		serve(s.nodes[:c.holders], rpctest.Always(&answer))
+		if a, _ := s.read(Query{}); !errors.Is(a.Err, c.want) || len(a.Unconfirmed) > 0 {
+			t.Errorf("%+v: %d records came (%v)", c, len(a.Unconfirmed), a.Err)
+		}
 	}
 }
 
@@ -137,5 +179,7 @@ func TestALaterPageOmitsNoRecordThatIsLiveByTheAgreedTime(t *testing.T) {
 	s.Finder.Env.SetClockState(env.ClockAgreed)
 	s.Finder.Env.SetClockAhead(time.Minute)
 	a, _ := s.read(Query{From: Cursor{Salt: 1, After: 1}})
-	knownbug.Shows(t, "last-tenth", errors.Is(a.Err, ErrNotFound), "the walk ended without the record")
+	if !errors.Is(a.Err, ErrUnsure) {
+		t.Errorf("the walk ended without the record (%v)", a.Err)
+	}
 }

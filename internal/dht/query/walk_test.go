@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -37,16 +38,23 @@ func TestAHundredOwnersAreReadInOneCallThoughAFifthOfTheHomeStalls(t *testing.T)
 	}
 }
 
-// The salted homes have gained nothing for minutes, and take that for the end of the copying.
-func TestAWalkInAnOldCrowdDoesNotEndWhileFloodedHoldersHaveMoreToCopy(t *testing.T) {
+// Salted homes that have gained nothing for minutes look the same whether the copying has ended, or its holders are
+// flooded. If a silent member of an old crowd kept every walk from ending, any crowd could do that for ever.
+func TestAWalkInAnOldCrowdEndsOnItsSaltedHomesAndHasTheRestOnceThatIsCopied(t *testing.T) {
 	t.Parallel()
 	s := withHomeOf(24)
 	_, real := s.versions(wire.MaxLimit)
-	s.hold(s.nodes, real[:wire.MaxLimit/2]...)
+	copied := real[:wire.MaxLimit/2]
+	s.hold(s.nodes, copied...)
 	serve(s.nodes[:24], rpctest.Silent)
 	s.listSinceLong(s.surround())
-	all, err := s.walk(0)
-	knownbug.Shows(t, "Q9", err == nil && among(real, all) < len(real), "the walk ended without half of the owners")
+	if all, err := s.walk(0); among(copied, all) < len(copied) || (err != nil && !errors.Is(err, ErrUnsure)) {
+		t.Errorf("the walk had %d of the %d owners that were copied (%v)", among(copied, all), len(copied), err)
+	}
+	s.hold(s.nodes, real...)
+	if all, err := s.walk(0); err != nil || among(real, all) < len(real) {
+		t.Errorf("once all were copied, the walk had %d owners (%v)", among(real, all), err)
+	}
 }
 
 // Six Sybils and six placed IDs stand beside 20 honest members, who all answer.

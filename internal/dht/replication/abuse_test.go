@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
@@ -110,9 +111,12 @@ func TestOneOwnerInACrowdedHomeBuysLittleCopying(t *testing.T) {
 	t.Parallel()
 	s := newScene(3000)
 	holders, attacker := s.settle(s.nodes[:6]), s.Add(2)
-	for _, h := range holders {
+	for i, h := range holders {
 		s.crowd(h, 0)
-		NewTender(h.Repairer, h.finder())
+		// By chance alone the key would fall to none of so few, for one seed in eleven.
+		for tender := NewTender(h.Repairer, h.finder()); i < 2 && tender.lot(s.point)%saltingShare != 0; {
+			tender.salt++
+		}
 	}
 	stores := 0
 	for _, node := range s.nodes[membership.HomeSize:] {
@@ -208,5 +212,33 @@ func TestALibraryAboveTheHighestTierIsRepairedAmongNearlyFullNeighbours(t *testi
 	s.Advance(5 * time.Minute)
 	if n := missing(holders, records); n > 0 {
 		t.Errorf("%d of 3,000 copies are missing", n)
+	}
+}
+
+// Those Pings go ahead of the holder's own lookups, and each one holds room in its window until it is given up.
+func TestTheIDsOfACrowdDoNotEachCostAHolderPingsOfItsSilentNeighbours(t *testing.T) {
+	t.Parallel()
+	s := newScene(200)
+	h, gone := s.settle(s.nodes[:membership.HomeSize])[0], s.nodes[1:9]
+	pings := 0
+	for _, node := range gone {
+		node.Serve = func(q *rpc.Inquiry) {
+			if _, ping := q.Body.(*wire.Ping); ping && q.Purpose == wire.ForTable && q.Sender == h.Key {
+				pings++
+			}
+		}
+		h.table.Missed(node.Contact)
+	}
+	s.Advance(20 * time.Second)
+	const ids, perSecond = 3000, 100
+	for i, node := range s.Scatter(ids, keyspace.Ball{Centre: s.point, Radius: h.members.Radius(keyspace.K)}) {
+		h.members.Admit(membershiptest.Announce(node))
+		h.Listed(node.Position)
+		if i%perSecond == 0 {
+			s.Advance(time.Second)
+		}
+	}
+	if s.Advance(time.Minute); pings == 0 || pings > ids/5 {
+		t.Errorf("%d IDs cost %d pings", ids, pings)
 	}
 }

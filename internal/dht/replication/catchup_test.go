@@ -118,7 +118,7 @@ func TestLiarsWhoAreAllItsNeighboursCannotKeepAMemberFromServing(t *testing.T) {
 			h.Assume()
 			h.FallBehind()
 		}
-		if s.Until(limit, h.CaughtUp); h.Duty(s.point) != storage.Replica || !h.needs(s.point) {
+		if s.Until(limit, h.CaughtUp); h.Duty(s.point) < storage.Unsure || !h.needs(s.point) {
 			t.Errorf("after %v it has duty %d, and needs them: %t", limit, h.Duty(s.point), h.needs(s.point))
 		}
 	}
@@ -228,13 +228,23 @@ func TestANewcomerVouchesOnlyForTheKeysThatTheLastSurvivorHeld(t *testing.T) {
 	if survivor.Ball().Has(s.point) || !survivor.Ball().Has(newcomer.Position) {
 		t.Fatal("the survivor must have some of the newcomer's keys, and not the one in question")
 	}
+	began := s.Now()
 	s.Advance(3 * time.Minute)
-	if newcomer.Duty(newcomer.Position) != storage.Replica {
+	if newcomer.orphaned(newcomer.Position) || newcomer.Duty(newcomer.Position) < storage.Unsure {
 		t.Errorf("the newcomer has duty %d for a key that it has copied", newcomer.Duty(newcomer.Position))
 	}
-	if newcomer.Duty(s.point) != storage.Unsure || survivor.Duty(s.point) == storage.Replica {
-		t.Errorf("for a key that neither has ever held, the newcomer has duty %d and the survivor %d", newcomer.Duty(s.point), survivor.Duty(s.point))
+	expectUnsure := func() {
+		if newcomer.Duty(s.point) != storage.Unsure || survivor.Duty(s.point) == storage.Replica {
+			t.Errorf("for a key that neither has ever held, the newcomer has duty %d and the survivor %d", newcomer.Duty(s.point), survivor.Duty(s.point))
+		}
 	}
+	expectUnsure()
+	// The survivor may be a liar, so its word counts against the silent only once they could have lapsed.
+	s.outwait([]holder{survivor, newcomer}, began)
+	if newcomer.Duty(newcomer.Position) != storage.Replica {
+		t.Errorf("in the end the newcomer has duty %d for a key that it has copied", newcomer.Duty(newcomer.Position))
+	}
+	expectUnsure()
 }
 
 func TestSilenceAloneGivesAMemberNoMoreKeys(t *testing.T) {

@@ -156,7 +156,7 @@ func (c *Copier) Salt(done func(error)) { c.climb(1, done) }
 // SaltOnce is Salt for one of several who may be writing the same records. It first tries the homes of the first level
 // in a random order, and does no more if the first ample one has been written.
 func (c *Copier) SaltOnce(done func(error)) {
-	homes := lookup.Level(1)
+	homes := record.Level(1)
 	c.probe(env.Draw(c.Finder.Env.Rand, homes, len(homes)), done)
 }
 
@@ -177,7 +177,7 @@ func (c *Copier) probe(homes []record.Home, done func(error)) {
 type rung struct{ homes, out, clean, crowded, ample int }
 
 func (c *Copier) climb(level int, done func(error)) {
-	homes := lookup.Level(level)
+	homes := record.Level(level)
 	r := &rung{homes: len(homes)}
 	var next func()
 	next = func() {
@@ -208,7 +208,7 @@ func (c *Copier) count(r *rung, result Copied) {
 		r.crowded++
 	case result.Held:
 		r.clean++
-		if len(c.Receipts) < len(lookup.Level(1))*record.Quorum {
+		if len(c.Receipts) < len(record.Level(1))*record.Quorum {
 			c.Receipts = append(c.Receipts, result.receipts...)
 		}
 	}
@@ -217,7 +217,7 @@ func (c *Copier) count(r *rung, result Copied) {
 // leave goes on from a level that has been written. Only density drives a writer
 // higher. Where packets are lost every home fails, and all 340 would be a flood.
 func (c *Copier) leave(level int, r *rung, done func(error)) {
-	top, dense := level == lookup.Levels, 4*r.crowded > r.homes || 2*r.ample < r.homes
+	top, dense := level == record.Levels, 4*r.crowded > r.homes || 2*r.ample < r.homes
 	switch {
 	case dense && !top:
 		// A reader tries every home of the first level, and only samples the others.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -64,7 +63,7 @@ func (s tendedScene) admit(crowd []*rpctest.Node) {
 
 // saltedWith counts the homes of the first level in which most members have the given owners first, in that order.
 func (s tendedScene) saltedWith(want []record.Tag) (homes int) {
-	for _, home := range lookup.Level(1) {
+	for _, home := range record.Level(1) {
 		holders, agreeing := s.holdersOf(home), 0
 		for _, h := range holders {
 			var order []record.Tag
@@ -101,7 +100,7 @@ func TestRecordsThatWereStoredAtSaltedHomesBeforeACrowdDoNotBecomeTheSeniors(t *
 	want := s.provide(s.holdersOf(0), 12, time.Second)
 	for _, squatter := range s.Scatter(12, rpctest.Anywhere) {
 		r := squatter.Sign(key, 0)
-		for _, home := range lookup.Level(1) {
+		for _, home := range record.Level(1) {
 			for _, h := range s.holdersOf(home) {
 				h.server.HoldLast(&wire.Store{Record: r, Home: home}, s.pointOf(home), squatter.Contact)
 			}
@@ -168,7 +167,7 @@ func TestAnUpdateReachesTheSaltedHomesWhileTheRestOfItsKeyIsBeingCopied(t *testi
 	s.Advance(2 * repairGap)
 	update := publish(owners[0])
 	s.Advance(time.Minute)
-	for _, home := range lookup.Level(1) {
+	for _, home := range record.Level(1) {
 		holders := s.holdersOf(home)
 		behind := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool {
 			held, _ := h.server.Get(s.pointOf(home), update.Version().Owner)

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Most of a peer's neighbours may be liars, or have lost their disks too, so it is not enough that most are through.
 // A round goes on while any one neighbour who has caught up is filling the peer. A liar can sign records without end,
-// so that counts only for longestWait after the peer has fallen behind. If readers need the peer sooner, it lags.
+// so that counts only for longestWait after the peer has fallen behind.
 
 // A neighbour has stopped filling the peer after fillGap in which it has given no news, or had no more.
 const fillGap = 20 * time.Second
@@ -58,6 +60,19 @@ func (r *Repairer) fills(this *round, a *attempt) bool {
 // filling reports whether any neighbour fills the peer.
 func (r *Repairer) filling(this *round) bool {
 	return slices.ContainsFunc(this.neighbours, func(a *attempt) bool { return r.fills(this, a) })
+}
+
+// heldUpByFew reports whether a peer that is behind waits only for a few neighbours who answer and bring nothing.
+// After a mass return no quorum has caught up to cut the round short, and one liar could draw it out at every member.
+// Those few become sources, so one who is honest is still awaited.
+func (r *Repairer) heldUpByFew(this *round) bool {
+	barren := r.env.Since(later(this.began, r.pulled)) >= rpc.ReplyWait
+	if r.catchUp.done || !barren || r.filling(this) {
+		return false
+	}
+	unheard := func(a *attempt) bool { return !a.Answered && (a.running || slices.Contains(this.todo, a)) }
+	return !slices.ContainsFunc(this.neighbours, unheard) &&
+		r.everywhere(this, func(n count) bool { return n.through >= max(record.Quorum, 2*n.pending) })
 }
 
 // resumeFilling has another session follow one that was cut short. If that brought nothing, the neighbour has most

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -82,7 +81,7 @@ func TestALiarThatHasGivenItsOwnRecordEndsNoDoubt(t *testing.T) {
 		h.enqueue(liar.Contact)
 		w.Advance(5 * time.Second)
 	}
-	knownbug.Shows(t, "liar-ends-doubt", w.settlesOnAnOldVersion(t), "a lookup settles on the version before the saved one")
+	w.watch(t, 8, 0, rightOrUnknown)
 }
 
 func TestNothingIsDeniedOnceAHolderThatHadLapsedIsBack(t *testing.T) {
@@ -106,13 +105,43 @@ func TestNothingIsDeniedOnceAHolderThatHadLapsedIsBack(t *testing.T) {
 	w.part()
 	w.old.FallBehind()
 	w.old.Review()
-	denials, lookups := 0, 0
+	w.Advance(50 * time.Millisecond) // Until its first datagrams have arrived, it looks like one that never comes back.
 	w.watch(t, 32, 20*time.Second, func(want record.Record, got *reading) bool {
-		if lookups++; want.Live(w.Now()) && !rightOrUnknown(want, got) {
-			denials++
-		}
-		return true
+		return !want.Live(w.Now()) || rightOrUnknown(want, got)
 	})
-	t.Logf("%d of %d lookups are denied", denials, lookups)
-	knownbug.Shows(t, "lapsed-holder-returns", denials > 0, "a record of a holder that is back is not found")
+}
+
+func TestARecordIsFoundWhileItsOnlyHolderHandsItOverFromAnotherZone(t *testing.T) {
+	t.Parallel()
+	s := newScene(12_000)
+	home, far := s.settle(s.nodes[:membership.HomeSize]), s.settle(s.nodes[len(s.nodes)-1:])[0]
+	for _, node := range s.nodes[membership.HomeSize : len(s.nodes)/3] {
+		node.Serve = func(q *rpc.Inquiry) {
+			if find, ok := q.Body.(*wire.Find); ok {
+				q.Reply(home[0].table.Serve(q, find))
+			}
+		}
+	}
+	// The home hears what the holder has, and the copies themselves do not get through.
+	for _, h := range home {
+		serve := h.Serve
+		h.Serve = func(q *rpc.Inquiry) {
+			if offer, ok := q.Body.(*wire.Offer); ok {
+				offer.Copies = nil
+			}
+			serve(q)
+		}
+	}
+	far.give(s.record)
+	owner := s.Add(3)
+	for i := range 20_000 {
+		if home[0].Ball().Has(keyOf(i).Point(far.env.Network, 0)) {
+			far.give(owner.Sign(keyOf(i), 0))
+		}
+	}
+	s.Advance(time.Minute)
+	if far.members.Knows(s.point) || homeless(home, []record.Record{s.record}, 1) == 0 {
+		t.Fatal("the holder must be in another zone, and still be the only one")
+	}
+	s.expectSettled(t, home, s.record)
 }

@@ -81,7 +81,7 @@ func (o *origins) source(c *storage.Copy) (record.Home, bool) {
 	if !o.table.EldersAreDense(c.Point) || o.heir.firstArrival(c.Point) == storage.Witnessed {
 		return 0, false
 	}
-	return env.Draw(o.env.Rand, lookup.Level(1), 1)[0], true
+	return env.Draw(o.env.Rand, record.Level(1), 1)[0], true
 }
 
 func (o *origins) ask(held, origin keyspace.Point) {

@@ -42,7 +42,7 @@ func (c *courier) hasOnlyCopies() bool { return c.sweep != nil && c.sweep.stage 
 
 // sound lists some copies for one neighbour, and asks the home about one that the neighbour lacks.
 func (c *courier) sound() {
-	if !c.ready() || c.pushing {
+	if !c.ready() || c.pushing || c.isPupil() {
 		return
 	}
 	c.sounded = c.env.Now()
@@ -63,6 +63,12 @@ func (c *courier) sound() {
 			}
 		})
 	}
+}
+
+// isPupil reports whether the peer is being given what it has missed. After a mass return most of a home lacks that for
+// a while. If all who had some of it pushed, none would let the others pull, and each would await all the rest.
+func (c *courier) isPupil() bool {
+	return c.catchUp.given && (!c.CaughtUp() || c.MayBeOld())
 }
 
 // sample lists the copies that follow a random point of a ball, within both it and the peer's own.
@@ -119,6 +125,17 @@ func (c *courier) probe(to wire.Contact, listed []wire.Listing, heard func(*wire
 // so that each leaves it once. Members get the rest from each other.
 func (c *courier) dealing() bool { return c.pushing && c.hasOnlyCopies() }
 
+// published leaves a version out of a push, since its owner has just sent it to the whole home. A push would otherwise
+// last for as long as anyone publishes, and so would its neighbours' wait for what the peer owes them.
+func (c *courier) published(version wire.Listing) {
+	if !c.pushing || !c.Ball().Has(version.Point) {
+		return
+	}
+	if h := c.server.Handover(version); h != nil {
+		h.Held = 1<<findableAt - 1
+	}
+}
+
 // endPush leaves the copies within the radius to the neighbours again, and forgets who has acknowledged them.
 // If they become strays, it is for other homes.
 func (c *courier) endPush() {
@@ -131,8 +148,10 @@ func (c *courier) endPush() {
 }
 
 // urgent picks the reads that a holder serves first when its cap is full. A reader who has been shown an old version
-// returns that if it is turned away, and any other can time out.
+// returns that if it is turned away, and any other can time out. But until a sweep has made the members need the
+// holder, one who is turned away is told that there is nothing.
 func (c *courier) urgent(request wire.Body) bool {
 	get, ok := request.(*wire.Get)
-	return ok && c.server.Corrects(get)
+	idle := c.sweep == nil && !c.pushing
+	return ok && (c.server.Corrects(get) || (idle && c.server.Owners(get.Point) > 0))
 }

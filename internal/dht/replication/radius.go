@@ -21,6 +21,8 @@ const (
 	// A radius shrinks only once it can lose one part in surplus. Churn alone would soon widen it again.
 	// Such a fall means that the network is growing or mending, so for the length of a rest the radius follows closely.
 	surplus = 4
+	// All the watched may come back at once, and twice that is allowed for. Only a crowd brings more.
+	welcomedBurst, welcomedPerSecond = 2 * farthest * heldSize, 1
 )
 
 func (r *Repairer) resize() {
@@ -128,9 +130,27 @@ func (r *Repairer) lookAround(position keyspace.Point) {
 	r.Review()
 }
 
-// welcome takes a member that has come, or come back. It may be the first from beyond a partition that has ended, so
-// two of the silent are pinged. Those Pings go ahead of repair, since the other side's pulls soon fill the upload cap.
+// welcome takes a member that has come, or come back.
 func (r *Repairer) welcome(position keyspace.Point) {
+	r.pingSilent()
+	if !r.mayPrompt() {
+		return
+	}
+	// Most newcomers among the watched share no keys with the peer. One who was cut off may have taken some over.
+	mayShare := r.Ball().Hull().Has(position) || !r.members.Junior(position)
+	if c, listed := r.members.ContactAt(position); listed && mayShare && position != r.env.Self.Position {
+		r.enqueue(c)
+	}
+	r.Review()
+}
+
+// pingSilent pings two of the silent, since whoever has come may be the first from beyond a partition that has ended.
+// Those Pings go ahead of repair, as the other side's pulls soon fill the upload cap. So they have a budget, or each ID
+// of a crowd would cost every holder two. A liar that uses it up only has the silent pinged at the full rate.
+func (r *Repairer) pingSilent() {
+	if !r.welcomed.AllowN(r.env.Now(), 1) {
+		return
+	}
 	var silent []wire.Contact
 	watched := keyspace.Ball{Centre: r.env.Self.Position, Radius: r.watched()}
 	for e := range r.members.Live(&r.members.Zone.Roster, watched.Centre) {
@@ -144,15 +164,6 @@ func (r *Repairer) welcome(position keyspace.Point) {
 	for _, c := range env.Draw(r.env.Rand, silent, 2) {
 		r.ep.Call(&rpc.Job{Purpose: wire.ForTable}, c, &wire.Ping{}, rpc.ReplyWait, func(*wire.Packet) {})
 	}
-	if !r.mayPrompt() {
-		return
-	}
-	// Most newcomers among the watched share no keys with the peer. One who was cut off may have taken some over.
-	mayShare := r.Ball().Hull().Has(position) || !r.members.Junior(position)
-	if c, listed := r.members.ContactAt(position); listed && mayShare && position != r.env.Self.Position {
-		r.enqueue(c)
-	}
-	r.Review()
 }
 
 // mayPrompt takes one turn from the budget for sessions beyond the routine, and reports whether there was one.

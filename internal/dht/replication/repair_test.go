@@ -71,7 +71,7 @@ func (s *scene) start(node *rpctest.Node) holder {
 		table.Replied(from)
 		r.Heard()
 	}
-	relay := lookup.Relay{Endpoint: ep, Members: m, MayAsk: table.MayAsk}
+	relay := routing.Relay{Endpoint: ep, Members: m, MayAsk: table.MayAsk}
 	node.Serve = func(q *rpc.Inquiry) {
 		switch request := q.Body.(type) {
 		case *wire.Ping:

@@ -24,8 +24,9 @@ const (
 
 // A call is what a member has said to the roll call.
 type call struct {
-	with     wire.Contact
-	answered bool
+	with          wire.Contact
+	out, answered bool
+	opening       Opening
 	// sharing is its radius, if it has anything for us within that.
 	sharing keyspace.Distance
 }
@@ -62,6 +63,7 @@ func (r *Repairer) callRoll(this *round) {
 			continue
 		}
 		this.calling++
+		c.out, c.opening = true, Opening{Clock: r.env.Now(), Asked: r.callTo(with)}
 		r.call(with, func(reply *wire.Packet) {
 			r.sources.called(position, this.radius, reply)
 			this.take(c, reply)
@@ -73,8 +75,8 @@ func (r *Repairer) callRoll(this *round) {
 
 func (r *round) take(c *call, reply *wire.Packet) {
 	r.calling--
-	c.answered = reply != nil
 	compared, ok := rpc.BodyOf[*wire.Compared](reply)
+	c.out, c.answered, c.opening.Reply = false, reply != nil, compared
 	if !ok || !shares(compared) {
 		return
 	}
@@ -83,6 +85,14 @@ func (r *round) take(c *call, reply *wire.Packet) {
 		a := &attempt{with: c.with, called: true}
 		r.neighbours, r.todo = append(r.neighbours, a), append(r.todo, a)
 	}
+}
+
+// callOf returns how the roll call stands with a neighbour, which is nowhere if that was not called.
+func (r *round) callOf(a *attempt) call {
+	if i := slices.IndexFunc(r.roll, func(c *call) bool { return c.with == a.with }); i >= 0 {
+		return *r.roll[i]
+	}
+	return call{}
 }
 
 // takeEmptyHanded spares the round a session with a neighbour whose answer to the roll call shows nothing to pull.
@@ -98,7 +108,8 @@ func (r *Repairer) takeEmptyHanded(this *round, with wire.Contact, reply *wire.P
 	r.sources.finished(with.Position)
 	r.takeOutcome(this, a, Outcome{
 		Answered: true, Compared: true, Radius: compared.Radius,
-		CaughtUp: compared.CaughtUp, Rootless: compared.Rootless, Unsettled: compared.Unsettled,
+		CaughtUp: compared.CaughtUp, Rootless: compared.Rootless, Unsettled: compared.Unsettled, Forgot: compared.Forgot,
+		Lost: compared.Lost,
 	})
 }
 
@@ -127,7 +138,7 @@ func (r *Repairer) recheckRoll(this *round) bool {
 	c.round, this.rechecked, this.pinging = this, true, len(sample)
 	silent := 0
 	for _, member := range sample {
-		r.ep.Call(r.ep.TableJob(), member, &wire.Ping{}, r.ep.Gauge.FullPatience(), func(reply *wire.Packet) {
+		r.pingTwice(member, func(reply *wire.Packet) {
 			if reply == nil {
 				silent++
 			}
@@ -137,13 +148,25 @@ func (r *Repairer) recheckRoll(this *round) bool {
 			case silent < accident:
 				r.endRound(this)
 			default:
-				c.round, c.done, c.lagging = nil, false, false
+				c.round, c.done, c.gathering = nil, false, false
 				c.accidents++
 				r.Review()
 			}
 		})
 	}
 	return true
+}
+
+// pingTwice gives a member a second chance. With one, loss and liars feign an accident in one return of six.
+func (r *Repairer) pingTwice(member wire.Contact, heard func(*wire.Packet)) {
+	job, wait := r.ep.TableJob(), r.ep.Gauge.FullPatience()
+	r.ep.Call(job, member, &wire.Ping{}, wait, func(reply *wire.Packet) {
+		if reply != nil {
+			heard(reply)
+			return
+		}
+		r.ep.Call(job, member, &wire.Ping{}, wait, heard)
+	})
 }
 
 // present returns those who have answered in a round.

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/testseed"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func honest(v storage.View) neighbour {
 
 // reconcile runs a session in which each request takes 10 ms, and counts them.
 func reconcile(ours storage.View, with neighbour) (outcome Outcome, requests int) {
-	return finish(NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), new(Pulls)), ours, with)
+	return finish(NewSession(start, ours, rand.New(rand.NewPCG(testseed.Mix(1), 2)), new(Pulls)), ours, with)
 }
 
 func finish(s *Session, ours storage.View, with neighbour) (outcome Outcome, requests int) {
@@ -177,7 +178,7 @@ func TestAPatientSessionFindsTheOneRecordOfANeighbourWhoIsBehind(t *testing.T) {
 	for key := 2000; key < 2020; key++ {
 		ours, theirs := holding(1000), holding(800)
 		put(theirs, version(key, key, 0))
-		s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), new(Pulls))
+		s := NewSession(start, ours, rand.New(rand.NewPCG(testseed.Mix(1), 2)), new(Pulls))
 		s.BePatient()
 		if outcome, _ := finish(s, ours, honest(theirs)); outcome.News != 1 {
 			t.Errorf("key %d came to %+v", key, outcome)
@@ -217,7 +218,7 @@ func TestAnOwnerCannotMakeItsRecordPassForAnothers(t *testing.T) {
 
 func TestASessionThatWaitsForAnothersPullKeepsItsCredit(t *testing.T) {
 	ours, holder, others := holding(0), honest(holding(6000)), Pulls{{Scope: wire.Scope{Span: wire.Everything}}}
-	s := NewSession(start, ours, rand.New(rand.NewPCG(1, 2)), &others)
+	s := NewSession(start, ours, rand.New(rand.NewPCG(testseed.Mix(1), 2)), &others)
 	finish(s, ours, holder)
 	others, s.resume = nil, time.Time{}
 	if o, _ := finish(s, ours, holder); o.News == 0 {

@@ -7,17 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // These tests are about the promise that nothing a stranger does keeps readers from learning that a key has no records.
-
-// promptly is how long a lookup takes that waits only as it would for a silent member. slowly also waits for a source.
-const promptly, slowly = 1500 * time.Millisecond, rpc.ReplyWait + 500*time.Millisecond
 
 var owing = &wire.Compared{CaughtUp: true, Owing: true}
 
@@ -41,8 +40,14 @@ func (s *scene) poseAsHolder(liar *rpctest.Node, others []holder, records int) {
 	}
 }
 
-// feed has an outsider store so many new records on the holder alone, in each of some ticks. Lookups go on meanwhile.
+// feed has an outsider store so many new records on the holder alone, in each of some ticks, or of up to twice as
+// many if they have yet to spread. Lookups go on meanwhile.
 func (w *wave) feed(t *testing.T, readers []holder, ticks, records int) {
+	t.Helper()
+	w.feedAnd(t, readers, ticks, records, func() { w.expectAbsent(t, readers, slowly) })
+}
+
+func (w *wave) feedAnd(t *testing.T, readers []holder, ticks, records int, check func()) {
 	t.Helper()
 	outsider, n := w.Add(3), 0
 	w.Every(repairGap/time.Duration(records), w.Rand, func() {
@@ -50,9 +55,9 @@ func (w *wave) feed(t *testing.T, readers []holder, ticks, records int) {
 		store := &wire.Store{Record: outsider.Sign(keyOf(1<<30+n), 0)}
 		outsider.Endpoint.Call(new(rpc.Job), w.old.Contact, store, time.Second, func(*wire.Packet) {})
 	})
-	for range ticks {
+	for i := 0; i < ticks || (i < 2*ticks && readers[0].server.Changes() < 200); i++ {
 		w.Advance(repairGap)
-		w.expectAbsent(t, readers, slowly)
+		check()
 	}
 	if held := readers[0].server.Changes(); held < 200 {
 		t.Errorf("only %d records have spread", held)
@@ -76,11 +81,25 @@ func TestAnOutsidersRecordsCauseNoTimeOuts(t *testing.T) {
 		w.Advance(5 * time.Minute)
 		w.feed(t, w.newcomers, 12, 100)
 	})
-	t.Run("while a third are silent", func(t *testing.T) {
+	t.Run("while too few are silent to have saved a record", func(t *testing.T) {
 		w := newCommunity(24)
+		w.part(w.newcomers[:7]...)
+		w.Advance(2 * time.Minute)
+		w.feed(t, w.newcomers[7:], 12, 100)
+	})
+	t.Run("while a third are silent, and once they are back", func(t *testing.T) {
+		w := newCommunity(24)
+		readers := w.newcomers[9:]
 		w.part(w.newcomers[:9]...)
 		w.Advance(2 * time.Minute)
-		w.feed(t, w.newcomers[9:], 12, 100)
+		w.feedAnd(t, readers, 12, 100, func() {
+			if r := w.readAll(readers, []record.Key{keyOf(-1)})[0]; !r.settled || r.sure || r.took > slowly {
+				t.Fatalf("beside a side that can save records, the lookup came to %+v", *r)
+			}
+		})
+		w.part()
+		w.Advance(time.Minute)
+		w.expectAbsent(t, readers, slowly)
 	})
 }
 
@@ -122,13 +141,17 @@ func TestANewcomerAmongSettledNeighboursNeedsNoLiar(t *testing.T) {
 	}
 }
 
-func TestOneLiarsWordMisleadsAHomeOfNewcomersOnlyBriefly(t *testing.T) {
+func TestOneLiarsWordKeepsAHomeOfNewcomersInDoubtOnlyUntilItCouldHaveLapsed(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []func(*rpc.Inquiry){tooBusy, rpctest.Always(owing)} {
 		s := newScene(10)
 		s.nodes[0].Serve = lie
-		home := s.startAll(s.nodes[1:])
+		home, began := s.startAll(s.nodes[1:]), s.Now()
+		home[0].give(s.record)
 		s.Advance(settlingTime + 2*repairGap)
+		s.expectShown(t, home, s.record)
+		s.outwait(home, began)
+		s.expectSettled(t, home, s.record)
 		s.expectAbsent(t, home, slowly)
 	}
 }
@@ -138,17 +161,40 @@ func TestALiarThatGivesRecordsMisleadsAHomeOfNewcomersOnlyOnce(t *testing.T) {
 	t.Parallel()
 	s := newScene(10)
 	s.nodes[0].Serve = rpctest.Always(owing)
-	home := s.startAll(s.nodes[1:])
-	for i := range 30 {
+	home, began := s.startAll(s.nodes[1:]), s.Now()
+	home[0].give(s.record)
+	for range 41 {
 		s.renew(home...)
 		s.poseAsHolder(s.nodes[0], home, 6)
-		if s.Advance(time.Minute); i >= 22 {
+		s.Advance(time.Minute)
+		s.expectShown(t, home, s.record)
+		if s.Since(began) > membership.Lifetime+time.Minute {
 			s.expectAbsent(t, home, slowly)
 		}
 	}
 }
 
-func TestOneLiarsWordMisleadsAHomeThatHasRestartedOnlyBriefly(t *testing.T) {
+// TestAHomeOnOldDisksGivesNoOldVersionIfTheHolderStopsBeforeAnyUpdateHasCome is the history that looks the same.
+func TestOneLiarsWordKeepsAHomeThatHasRestartedInDoubtOnlyUntilItCouldHaveLapsed(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []func(*rpc.Inquiry){tooBusy, rpctest.Always(owing)} {
+		s := newScene(10)
+		home, began := s.settle(s.nodes[1:]), s.Now()
+		s.nodes[0].Serve = lie
+		for i := range home {
+			home[i].give(s.record)
+			home[i] = s.restart(t, home[i])
+		}
+		s.Advance(20 * time.Second)
+		s.expectShown(t, home, s.record)
+		s.outwait(home, began)
+		s.expectSettled(t, home, s.record)
+		s.expectAbsent(t, home, slowly)
+	}
+}
+
+// Their disks show when they stopped. Too few were left to have saved anything since.
+func TestOneLiarsWordLeavesNoDoubtInAHomeThatWasOffOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []func(*rpc.Inquiry){tooBusy, rpctest.Always(owing)} {
 		s := newScene(10)
@@ -156,9 +202,10 @@ func TestOneLiarsWordMisleadsAHomeThatHasRestartedOnlyBriefly(t *testing.T) {
 		s.nodes[0].Serve = lie
 		for i := range home {
 			home[i].give(s.record)
-			home[i] = s.restart(t, home[i])
+			home[i] = s.resume(t, home[i], home[i].entries())
 		}
 		s.Advance(20 * time.Second)
+		s.expectSettled(t, home, s.record)
 		s.expectAbsent(t, home, slowly)
 	}
 }
@@ -175,9 +222,11 @@ func TestAHolderThatHasLeftCausesNoTimeOutsAmongSettledMembers(t *testing.T) {
 	}
 }
 
-func TestNewcomersDoNotWaitForAHolderThatHasLeftOnceAnotherHasBroughtItsRecords(t *testing.T) {
+// They cannot tell that they have all of its records, and not only the few that it has named.
+func TestNewcomersShowTheRecordsOfAHolderThatHasLeftAndWaitOnlyUntilItCouldHaveLapsed(t *testing.T) {
 	t.Parallel()
 	w := newWave()
+	began := w.Now()
 	w.Advance(3 * time.Minute)
 	w.old.Serve = rpctest.Silent
 	w.old.server.Restore(nil)
@@ -189,6 +238,10 @@ func TestNewcomersDoNotWaitForAHolderThatHasLeftOnceAnotherHasBroughtItsRecords(
 		}
 	}
 	w.Advance(time.Minute + repairGap)
+	for _, r := range w.records[:8] {
+		w.expectShown(t, w.newcomers, r)
+	}
+	w.outwait(w.newcomers, began)
 	w.expectAbsent(t, w.newcomers, slowly)
 }
 
@@ -236,7 +289,7 @@ func TestAnOrdinaryRepairMakesNoSource(t *testing.T) {
 	home := s.startAll(s.nodes)
 	s.Advance(11 * time.Minute)
 	home[0].give(s.record)
-	for range 600 {
+	for i := 0; i < 600 || (i < 3000 && missing(home, []record.Record{s.record}) > 0); i++ {
 		if s.Advance(100 * time.Millisecond); naming(home, s.point) > 0 {
 			t.Fatal("a member names one")
 		}

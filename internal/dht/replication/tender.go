@@ -81,7 +81,7 @@ func (t *Tender) tick() {
 	}
 	var due []wire.Place
 	for c := range t.server.Salted() {
-		homes := int64(1) << (2 * lookup.LevelOf(c.Home))
+		homes := int64(1) << (2 * record.LevelOf(c.Home))
 		if t.env.Rand.Int64N(int64(revisit/repairGap)*homes) == 0 && t.solvent(c) {
 			due = append(due, c.Place())
 		}
@@ -144,6 +144,8 @@ func (t *Tender) needs() func(*storage.Brief) bool {
 		}
 		if !measured || last != c.Point {
 			measured, last, exceeds = true, c.Point, t.table.Exceeds(c.Point, t.server.Owners(c.Point))
+			// Repair brings owners in any order, and the salted homes would take that for the true one.
+			exceeds = exceeds && (!unordered(t.server.At(c.Point)) || t.heir.knows(c.Point))
 		}
 		return exceeds && c.Keep().After(now) && t.solvent(c)
 	}
@@ -164,7 +166,7 @@ func (t *Tender) anyMayExceed() bool {
 
 // fallsToUs reports whether the peer is one of those who tend a key, and is not at it already.
 func (t *Tender) fallsToUs(point keyspace.Point, home record.Home) bool {
-	holders := uint64(saltingShare) << (2 * lookup.LevelOf(home))
+	holders := uint64(saltingShare) << (2 * record.LevelOf(home))
 	return t.lot(point)%holders == 0 && t.Ball().Has(point) && !slices.Contains(t.busy, point)
 }
 
@@ -222,7 +224,7 @@ func (t *Tender) rewrite(copies []storage.Copy, salt func(*Copier, func(error)),
 	}
 	copier.Owners = max(len(t.server.At(copies[0].Point))-len(copies), 0)
 	finish := func(error) {
-		t.charge(copies, copier.Job.Sent)
+		t.charge(copies, copier.Job.Sent+copier.Job.Spared) // The replies are as long without padding.
 		done()
 	}
 	if copies[0].Home == 0 {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -65,16 +67,30 @@ func naming(holders []holder, point keyspace.Point) int {
 type reading struct {
 	// newest is the newest version that anyone has shown.
 	newest record.Record
+	// owners are those of all that were.
+	owners map[identity.Key]bool
 	// sure says that a caller would be told that there is nothing more.
 	over, settled, sure bool
 	took                time.Duration
 }
 
+func (r reading) String() string {
+	return fmt.Sprintf("version %d, settled: %t, sure: %t, after %v", r.version(), r.settled, r.sure, r.took)
+}
+
+func (r reading) version() uint64 {
+	if r.newest.IsZero() {
+		return 0
+	}
+	return r.newest.Seq()
+}
+
 // read begins a lookup of a key that has one owner at most.
 func (h holder) read(key record.Key) *reading {
-	r, began, point := new(reading), h.env.Now(), key.Point(h.env.Network, 0)
+	r, began, point := &reading{owners: map[identity.Key]bool{}}, h.env.Now(), key.Point(h.env.Network, 0)
 	take := func(answer *wire.Answer) (news bool) {
 		for _, shown := range answer.Records {
+			r.owners[shown.Owner()] = true
 			if shown.Supersedes(r.newest) {
 				r.newest, news = shown, true
 			}
@@ -83,7 +99,7 @@ func (h holder) read(key record.Key) *reading {
 	}
 	var l *lookup.Lookup
 	l = h.finder().Start(new(rpc.Job), lookup.Plan{
-		Point: point,
+		Point: point, Goal: lookup.Read,
 		Question: func(_ *lookup.Peer, again bool) wire.Request {
 			get := &wire.Get{Point: point, Page: wire.Page{Limit: wire.MaxLimit}}
 			if again && !r.newest.IsZero() {
@@ -94,10 +110,11 @@ func (h holder) read(key record.Key) *reading {
 		Heard: func(p *lookup.Peer, _ wire.Request, reply wire.Body) {
 			if answer, ok := reply.(*wire.Answer); ok {
 				p.Outcome, p.Replica, p.Unsure = lookup.Routed, answer.Replica, answer.Unsure
-				take(answer)
+				if take(answer) {
+					p.Outcome = lookup.Held
+				}
 			}
 		},
-		Fetched: take,
 		Done: func(settled bool) {
 			r.over, r.settled, r.sure, r.took = true, settled, settled && l.Whole(), h.env.Since(began)
 		},
@@ -127,6 +144,33 @@ func (s *scene) expectAbsent(t *testing.T, readers []holder, limit time.Duration
 		}
 	}
 }
+
+// expectShown fails unless a reader is shown a record in time, whether or not its lookup settles.
+func (s *scene) expectShown(t *testing.T, readers []holder, want record.Record) {
+	t.Helper()
+	if got := s.readAll(readers, []record.Key{want.Key()})[0]; got.newest != want || got.took > slowly {
+		t.Fatalf("the lookup of a saved record came to %v", *got)
+	}
+}
+
+// expectSettled is expectShown for a lookup that must settle.
+func (s *scene) expectSettled(t *testing.T, readers []holder, want record.Record) {
+	t.Helper()
+	if got := s.readAll(readers, []record.Key{want.Key()})[0]; !got.settled || got.newest != want || got.took > slowly {
+		t.Fatalf("the lookup of a saved record came to %v", *got)
+	}
+}
+
+// outwait has members run until one that was silent at a given time would have lapsed. All stay listed, as liars do.
+func (s *scene) outwait(members []holder, from time.Time) {
+	for end := from.Add(membership.Lifetime + time.Minute); s.Now().Before(end); {
+		s.renew(members...)
+		s.Advance(min(end.Sub(s.Now()), 8*time.Minute))
+	}
+}
+
+// promptly is how long a lookup takes that waits only as it would for a silent member. slowly also waits for a source.
+const promptly, slowly = 1500 * time.Millisecond, rpc.ReplyWait + 500*time.Millisecond
 
 // A wave is members who lack the library of one holder. While stalled is set they refuse every Offer but the first
 // with copies, which stands for a sweep that takes very long.
@@ -188,14 +232,28 @@ func (w *wave) comeBack(t *testing.T) {
 	w.stall()
 }
 
+// entries returns what h has on disk beside its records.
+func (h holder) entries() map[string]string {
+	saved := map[string]string{}
+	for _, e := range h.Entries() {
+		saved[e.Key] = e.Value
+	}
+	return saved
+}
+
+// resume is restart with such entries.
+func (s *scene) resume(t *testing.T, h holder, saved map[string]string) holder {
+	t.Helper()
+	h = s.restart(t, h)
+	h.Restore(saved)
+	return h
+}
+
 // restartAll restarts the newcomers with what they have saved.
 func (w *wave) restartAll(t *testing.T) {
 	saved := make([]map[string]string, len(w.newcomers))
 	for i, h := range w.newcomers {
-		saved[i] = map[string]string{}
-		for _, e := range h.Entries() {
-			saved[i][e.Key] = e.Value
-		}
+		saved[i] = h.entries()
 	}
 	w.comeBack(t)
 	for i, h := range w.newcomers {

@@ -9,7 +9,7 @@ import (
 
 // This file has the rule that decides when a key needs more homes than its own. A home has about the same number of
 // honest members however many IDs an attacker adds, so their share of it falls as its population grows. The fewer
-// owners a key has, the smaller the share that keeps them on its page. docs/design/crowds.md derives the bounds.
+// owners a key has, the smaller the share that keeps them on its page. docs/design/odds.md has the bounds.
 
 const (
 	// PerCell is how many members count in each cell of a home. A cell is the space of one member, so IDs that are

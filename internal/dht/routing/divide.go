@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
@@ -25,8 +26,8 @@ func (t *Table) Across(point keyspace.Point, n int) (beyond []keyspace.Point, br
 		if !near.Has(e.Position) && len(beyond) < record.Quorum {
 			return nil, nil
 		}
-		switch c, usable := m.Contact(e); {
-		case !usable:
+		switch {
+		case !m.Usable(e):
 			beyond = append(beyond, e.Position)
 		case !e.IsBridge():
 			divided = divided || near.Has(e.Position)
@@ -34,6 +35,7 @@ func (t *Table) Across(point keyspace.Point, n int) (beyond []keyspace.Point, br
 		case home.Has(e.Position):
 			return nil, nil
 		default:
+			c, _ := m.Contact(e)
 			bridges, nearBridge = append(bridges, c), nearBridge || near.Has(e.Position)
 		}
 		if divided && nearBridge {
@@ -48,4 +50,41 @@ func (t *Table) Across(point keyspace.Point, n int) (beyond []keyspace.Point, br
 	}
 	t.env.Spend(time.Duration(walked) * walkTime)
 	return beyond[:min(len(beyond), n)], bridges
+}
+
+// Majority is for a peer whose IP version under two fifths of the members have alone, while most have only the other.
+// It returns the n of those who are closest to a point, and adds to bridges until that has n. For any other peer it
+// returns no member.
+func (t *Table) Majority(point keyspace.Point, n int, bridges []wire.Contact) ([]keyspace.Point, []wire.Contact) {
+	m := t.members
+	if !m.Knows(point) {
+		return nil, bridges
+	}
+	var beyond []keyspace.Point
+	walked, ours, theirs := 0, 0, 0
+	for e := range m.Live(&m.Zone.Roster, point) {
+		walked++
+		switch {
+		case !m.HasContact(e):
+			if len(beyond) < n {
+				beyond = append(beyond, e.Position)
+			}
+			theirs++
+		case !e.IsBridge():
+			ours++
+		case len(bridges) < n && !t.Liar(e.Position):
+			if c, _ := m.Contact(e); !slices.Contains(bridges, c) {
+				bridges = append(bridges, c)
+			}
+		}
+		// Nearly every peer is on the larger side, and two homes are enough to see that.
+		if walked >= 2*membership.HomeSize && 4*theirs < walked {
+			break
+		}
+	}
+	t.env.Spend(time.Duration(walked) * walkTime)
+	if 2*theirs <= walked || 5*ours >= 2*walked {
+		return nil, bridges
+	}
+	return beyond, bridges
 }

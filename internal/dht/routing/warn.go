@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -17,8 +18,8 @@ type Warner struct {
 	Env      *env.Env
 	Endpoint *rpc.Endpoint
 	Members  *membership.Members
-	// Deaf reports whether nothing has reached the peer for a while. A flood may be filling its link, and it can still send.
-	Deaf func() bool
+	// View tells when the peer is deaf. A flood may then be filling its link, and it can still send.
+	View view.Source
 
 	// woke is when the peer was last back from a pause. It warns nobody until quiet.
 	warned, woke, quiet time.Time
@@ -29,12 +30,14 @@ type Warner struct {
 // maxClients is how many clients a member warns. That is all of its neighbours if two peers in three are clients.
 const maxClients = 2 * rpc.Neighbours
 
-// recovery is how long the backlog that a pause has left passes for an overload.
-const recovery = 15 * time.Second
+// The backlog that a pause has left passes for an overload during recovery. A pause is a single one if there has been
+// no other for singleAfter.
+const recovery, singleAfter = 15 * time.Second, 45 * time.Second
 
-// Woke takes the end of a pause. A single one is over by the time that the peer could warn of it, and neighbours believe a warning for a minute.
+// Woke takes the end of a pause. A single one is over by the time that the peer could warn of it.
 func (w *Warner) Woke() {
-	if w.quiet = w.Env.Now(); w.Env.Since(w.woke) > rpc.WarningGap {
+	w.quiet = w.Env.Now()
+	if w.Env.Since(w.woke) > singleAfter {
 		w.quiet = w.quiet.Add(recovery)
 	}
 	w.woke = w.Env.Now()
@@ -61,14 +64,16 @@ func (w *Warner) isNeighbour(position keyspace.Point) bool {
 
 // Review warns the closest members, if the peer is behind with its reading or deaf, and has not said so lately.
 func (w *Warner) Review() {
-	if w.Endpoint.Overload() != rpc.Processor && !w.Deaf() || w.Env.Since(w.warned) < rpc.WarningGap || w.Env.Now().Before(w.quiet) {
+	resting := w.Env.Since(w.warned) < rpc.WarningGap || w.Env.Now().Before(w.quiet)
+	deaf := w.View().Link == view.Deaf
+	if (w.Endpoint.Overload() != rpc.Processor && !deaf) || resting {
 		return
 	}
 	if _, listed := w.Members.Get(w.Env.Self.Position); !listed {
 		return
 	}
 	w.warned = w.Env.Now()
-	if w.Deaf() {
+	if deaf {
 		for _, c := range w.clients {
 			w.Endpoint.Tell(wire.ForTable, c, &wire.Overloaded{})
 		}

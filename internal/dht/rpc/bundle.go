@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -18,44 +19,71 @@ func (r *request) mayShare() bool {
 // wanted reports whether anyone still waits for r.
 func (r *request) wanted() bool { return r.heard != nil && !r.job.Over }
 
-// transmitWithOthers sends first, together with as many of the queued requests for its peer as fit.
-func (ep *Endpoint) transmitWithOthers(first *request) {
-	if !first.mayShare() {
-		ep.transmit(first)
+// queue has r ride with a queued request for its peer that is as urgent, or else gives it a place of its own.
+func (s *scheduler) queue(r *request) {
+	if r.mayShare() {
+		if c := s.carriers[r.to.Position]; c != nil && c.to == r.to && c.priority() <= r.priority() {
+			c.riders = append(c.riders, r)
+			return
+		}
+		if s.carriers == nil {
+			s.carriers = map[keyspace.Point]*request{}
+		}
+		s.carriers[r.to.Position] = r
+	}
+	s.requests = insert(s.requests, r)
+}
+
+// transmitWithRiders sends a request that has left the queue, and as many of its riders as fit. The rest queue again.
+func (ep *Endpoint) transmitWithRiders(carrier *request) {
+	s, to := &ep.scheduler, carrier.to
+	if s.carriers[to.Position] == carrier {
+		delete(s.carriers, to.Position)
+	}
+	if len(s.carriers) == 0 {
+		s.carriers = nil // A map never shrinks.
+	}
+	all := slices.DeleteFunc(slices.Insert(carrier.riders, 0, carrier), func(r *request) bool { return !r.wanted() })
+	carrier.riders = nil
+	if len(all) == 0 {
 		return
 	}
-	to, ticket := first.to, ep.ticketFrom(first.to)
-	room, padding := wire.BundleRoom(to.Addr), wire.Amplification*wire.MaxDatagram
-	var sharers []*request
-	board := func(r *request) bool {
-		if r.to.Position != to.Position || r.to != to || !r.mayShare() {
-			return false
-		}
-		size, price := wire.SizeAsPart(r.body), 0
-		if ticket == 0 {
-			price = wire.AsQuestion(r.body, to.Addr).Price()
-		}
-		if size > room || price > padding || len(sharers) == wire.MaxBundle {
-			return false
-		}
-		room, padding, sharers = room-size, padding-price, append(sharers, r)
-		return true
+	bundle := &wire.Bundle{Ticket: ep.ticketFrom(to)}
+	if len(all) > 1 {
+		bundle.Requests = questionsThatFit(all, bundle.Ticket)
 	}
-	if board(first) {
-		ep.scheduler.requests = slices.DeleteFunc(ep.scheduler.requests, board)
+	n := max(len(bundle.Requests), 1)
+	for _, r := range all[n:] {
+		s.queue(r)
 	}
-	if len(sharers) <= 1 {
-		ep.transmit(first)
+	if n == 1 {
+		ep.transmit(all[0])
 	} else {
-		ep.transmitBundle(sharers, ticket)
+		ep.transmitBundle(all[:n], bundle)
 	}
 }
 
-func (ep *Endpoint) transmitBundle(requests []*request, ticket wire.Ticket) {
-	bundle := &wire.Bundle{Ticket: ticket, Requests: make([]wire.Question, len(requests))}
-	for n, r := range requests {
-		bundle.Requests[n] = wire.AsQuestion(r.body, r.to.Addr)
+// questionsThatFit returns the first of some requests for one peer, as many as one Bundle has room for.
+func questionsThatFit(requests []*request, ticket wire.Ticket) []wire.Question {
+	to := requests[0].to.Addr
+	room, padding := wire.BundleRoom(to), wire.Amplification*wire.MaxDatagram
+	questions := make([]wire.Question, 0, min(len(requests), wire.MaxBundle))
+	for _, r := range requests[:cap(questions)] {
+		size := wire.SizeAsPart(r.body)
+		question := wire.SizedQuestion(r.body, size, to)
+		room -= size
+		if ticket == 0 {
+			padding -= question.Price()
+		}
+		if room < 0 || padding < 0 {
+			break
+		}
+		questions = append(questions, question)
 	}
+	return questions
+}
+
+func (ep *Endpoint) transmitBundle(requests []*request, bundle *wire.Bundle) {
 	id := ep.env.Rand.Uint64()
 	size := ep.request(id, wire.ForLookup, requests[0].to, bundle)
 	requests[0].followers = uint8(len(requests) - 1)
@@ -96,14 +124,17 @@ func (ep *Endpoint) unbundle(r *request, reply *wire.Packet) (replies []wire.Nth
 // deliverEach hands the replies of one datagram to those who have asked its sender.
 func (ep *Endpoint) deliverEach(sender wire.Contact, reply *wire.Packet, replies []wire.NthReply, size int) {
 	firstID := reply.ID - uint64(replies[0].N)
-	ep.Replied(sender, reply.Part(reply.ID, replies[0].Body))
+	// Those who ask for a lookup keep a reply's body at most, so one packet does for all parts.
+	each := reply.Part(reply.ID, replies[0].Body)
+	ep.Replied(sender, each)
 	// What these lookups ask next should share datagrams too.
 	ep.scheduler.unpacking = true
 	for i, part := range replies {
 		r := ep.pending[firstID+uint64(part.N)]
 		if r != nil && r.to == sender {
 			ep.arrive(r, share{size, i, len(replies)})
-			ep.finish(r, reply.Part(r.id, part.Body))
+			each.ID, each.Body = r.id, part.Body
+			ep.finish(r, each)
 		}
 	}
 	ep.scheduler.unpacking = false

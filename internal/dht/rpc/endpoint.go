@@ -42,6 +42,8 @@ type Endpoint struct {
 	Counters Counters
 	// ArrivedAt is the address of this machine that the next datagram was sent to, if the driver says.
 	ArrivedAt netip.Addr
+	// Opened is what the next datagram has, if it is a reply that the driver has opened already.
+	Opened *wire.Packet
 	// GotThrough is when the latest request left that a peer beyond the LAN has answered within the longest patience.
 	GotThrough time.Time
 	// Mismatched, if set, takes the unproven word of a peer that we asked: it speaks the given
@@ -54,6 +56,7 @@ type Endpoint struct {
 	uplink   *Uplink
 	tableJob *Job
 	passes   passes
+	proofs   proofs
 	tickets  recent.Map[wire.Contact, heldTicket]
 	unread   unread
 	late     recent.Map[keyspace.Point, struct{}]
@@ -100,6 +103,7 @@ func NewEndpoint(e *env.Env, out *Outbox, uploadCap int) *Endpoint {
 	ep.detours = recent.New[netip.AddrPort, netip.AddrPort](maxDetours)
 	ep.mute = recent.New[uint64, muteHost](muteHosts)
 	ep.Remeasure, ep.tableJob = func() {}, &Job{Purpose: wire.ForTable}
+	ep.proofs = newProofs()
 	ep.tickets = recent.New[wire.Contact, heldTicket](heldTickets)
 	ep.scheduler.timer.Fire, ep.scheduler.lookupBytes = ep.release, jobBytes
 	ep.scheduler.pace.perSecond = firstPace
@@ -130,6 +134,7 @@ func (ep *Endpoint) Receive(from netip.AddrPort, datagram []byte) {
 	default:
 		err = ep.receiveRequest(h, from, datagram)
 	}
+	ep.Opened = nil
 	if err != nil {
 		ep.Counters.Dropped[dropFor(err)]++
 	}
@@ -153,7 +158,13 @@ func (ep *Endpoint) Tell(purpose wire.Purpose, to wire.Contact, body wire.Reques
 
 // request is send for a request.
 func (ep *Endpoint) request(id uint64, purpose wire.Purpose, to wire.Contact, body wire.Request) int {
-	size := ep.send(&wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}, to.Key, netip.Addr{}, ep.passes.show(ep.env, to.Addr))
+	packet := &wire.Packet{Header: wire.Header{ID: id}, Purpose: purpose, To: to.Addr, Body: body}
+	return ep.requestWith(ep.passes.show(ep.env, to.Addr), packet, to)
+}
+
+func (ep *Endpoint) requestWith(pass wire.Pass, packet *wire.Packet, to wire.Contact) int {
+	size, purpose := ep.send(packet, to.Key, netip.Addr{}, pass), packet.Purpose
+	ep.out.noteAsked(packet.ID, purpose, to.Key, packet.Body)
 	ep.bookUnanswered(purpose, to, size)
 	if size > 0 && purpose.Background() {
 		ep.uplink.SentInBackground(ep.env.Now(), OnWire(to.Addr, size))

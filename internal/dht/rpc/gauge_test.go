@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/identity"
 )
 
@@ -31,6 +32,30 @@ func TestAThirdOfThePeersCannotMovePatienceBeyondTheHonestRoundTrips(t *testing.
 		if p := g.FullPatience(); p < fastest*patienceHalves/2 || p > slowest*patienceHalves/2 {
 			t.Errorf("liars who take %v make patience %v", lie, p)
 		}
+	}
+}
+
+func TestFlightFollowsTheHonestMembers(t *testing.T) {
+	const quick, far = time.Millisecond, 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		honest, least, most time.Duration
+	}{
+		"all are near":          {quick, quick, 5 * quick},
+		"only Sybils are near":  {far, far, minPatience / 2},
+		"only Sybils are heard": {0, minPatience / 2, minPatience / 2},
+	} {
+		g := gauged(func(i int) time.Duration {
+			if i%3 == 0 {
+				return time.Nanosecond
+			}
+			return c.honest
+		})
+		if flight := g.Flight(); flight < c.least || flight > c.most {
+			t.Errorf("%s: %v", name, flight)
+		}
+	}
+	if flight := new(Gauge).Flight(); flight != minPatience/2 {
+		t.Errorf("before any poll: %v", flight)
 	}
 }
 
@@ -172,7 +197,7 @@ func TestSybilsCannotMakeADisasterPassForLossHoweverMuchTheySend(t *testing.T) {
 		g.heard(members[i%(Samples/3)])
 		g.heard(identity.Key{0xff, byte(i), byte(i >> 8)})
 	}
-	if g.Losing() || g.AliveRate() >= Plenty {
+	if g.Losing() || g.AliveRate() >= threat.Plenty {
 		t.Errorf("losing is %t, and the share that is alive is %v", g.Losing(), g.AliveRate())
 	}
 }

@@ -14,8 +14,29 @@ type Outbox struct {
 	Datagrams []Datagram
 	// Floods had better be dropped before they get here.
 	Floods []Flood
+	// Asked has the requests of lookups among the Datagrams, while NotesAsked is set.
+	Asked      []Asked
+	NotesAsked bool
 
 	bytes []byte
+}
+
+// Asked says that a peer has been sent so many requests, whose IDs count up from ID.
+type Asked struct {
+	Peer     identity.Key
+	ID       uint64
+	Requests int
+}
+
+func (o *Outbox) noteAsked(id uint64, purpose wire.Purpose, peer identity.Key, body wire.Body) {
+	if !o.NotesAsked || purpose != wire.ForLookup {
+		return
+	}
+	a := Asked{peer, id, 1}
+	if bundle, ok := body.(*wire.Bundle); ok {
+		a.Requests = len(bundle.Requests)
+	}
+	o.Asked = append(o.Asked, a)
 }
 
 // A Flood is the requests from one host, which in IPv6 stands for its /64.
@@ -38,7 +59,9 @@ type Datagram struct {
 }
 
 // Reset empties o and keeps its memory.
-func (o *Outbox) Reset() { *o = Outbox{o.Datagrams[:0], o.Floods[:0], o.bytes[:0]} }
+func (o *Outbox) Reset() {
+	o.Datagrams, o.Floods, o.Asked, o.bytes = o.Datagrams[:0], o.Floods[:0], o.Asked[:0], o.bytes[:0]
+}
 
 // Spare returns room for one datagram, which Add then takes.
 func (o *Outbox) Spare() []byte {

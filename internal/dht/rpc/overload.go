@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -26,6 +27,8 @@ const (
 	lingers = 10 * time.Second
 	// The budget is one retry for every retryShare jobs, after a burst of retryBurst that is for users' calls.
 	retryShare, retryBurst = 10, 3
+	// usualRetries is how many it takes to give up on the silent.
+	usualRetries = 2
 )
 
 // A backlog is how far behind the peer is with reading its socket.
@@ -75,12 +78,12 @@ func (ep *Endpoint) peersSlow() bool {
 
 // Prompt reports whether more members are being heard in time than Sybils could account for. That asks less
 // than not being Strained, which Sybils can bring about now and then by answering late.
-func (ep *Endpoint) Prompt() bool { return !ep.behind() && ep.Gauge.promptRate() >= Plenty }
+func (ep *Endpoint) Prompt() bool { return !ep.behind() && ep.Gauge.promptRate() >= threat.Plenty }
 
 // Shunned reports whether the network is there, and refuses the peer for its clock. Whoever serves it all the same
 // shares the error, or is a liar. Sybils who outlive a disaster are too few to bring this about.
 func (ep *Endpoint) Shunned() bool {
-	return ep.env.ClockIsOff() && ep.Gauge.ResponseRate() >= Plenty
+	return ep.env.ClockIsOff() && ep.Gauge.ResponseRate() >= threat.Plenty
 }
 
 // SilenceCounts reports whether a request without a reply says anything about its peer. It does
@@ -94,10 +97,29 @@ func (ep *Endpoint) behind() bool { return ep.env.Since(ep.backlog.grave) < ling
 // MayRetry reports whether a job may ask the silent again, and if so books that. There is a budget while the peer
 // is strained, since the first requests are probably still queued somewhere, while users' calls as urgent have yet to begin,
 // and if the caller expects it to be futile. Once most members are gone no call ends without retries, so it is the others who must wait.
+//
+// A writer also waits for members who are catching up. Beyond the rounds that the silent need, its retries have only a
+// share of the cap, or they would take what those members need to be done.
 func (ep *Endpoint) MayRetry(job *Job, futile bool) bool {
+	writes := job.Purpose != wire.ForLookup && job.Purpose != wire.ForTable
+	insists := writes && job.retries >= usualRetries && !job.Lapsing
+	if insists && !ep.uplink.MayRewrite(ep.env.Now()) {
+		return false
+	}
+	allowed := ep.hasRetryBudget(job, futile)
+	if allowed {
+		job.retries++
+	}
+	return allowed
+}
+
+func (ep *Endpoint) hasRetryBudget(job *Job, futile bool) bool {
 	s := &ep.scheduler
 	waits := func(w waitingJob) bool { return !w.Over && !w.Bulk && w.Purpose <= min(job.Purpose, wire.ForPublish) }
-	if !futile && !ep.Strained() && (ep.Window.exempt(job) || !slices.ContainsFunc(s.jobs, waits)) {
+	// A call that has begun is nearer to its answer than one that waits for the cap, and its bytes are spent.
+	finishing := job.Purpose == wire.ForLookup && job.retries < usualRetries && ep.Overload() == Cap
+	goesFirst := finishing || ep.Window.exempt(job) || !slices.ContainsFunc(s.jobs, waits)
+	if !futile && !ep.Strained() && goesFirst {
 		return true
 	}
 	if s.retried+retryShare > retryShare*retryBurst || s.retried > 0 && job.Purpose > wire.ForPublish {

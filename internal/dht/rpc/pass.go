@@ -20,7 +20,7 @@ const heldPasses = 256
 type passes struct {
 	secret *[sha256.Size]byte
 	// held are those that we were given, by the hash of the giver's address.
-	held recent.Map[uint32, wire.Pass]
+	held recent.Map[uint32, proof]
 }
 
 // A Claimant is whom a request counts against, where requests wait in a limited number of places.
@@ -47,20 +47,24 @@ func (c Claimant) Fits(taken []Claimant, each, places int) bool {
 	return len(taken) < places && theirs < each && (c.proven || unproven < places/2)
 }
 
-func newPasses() passes { return passes{held: recent.New[uint32, wire.Pass](heldPasses)} }
+func newPasses() passes { return passes{held: recent.New[uint32, proof](heldPasses)} }
 
 // issue returns our pass for a source. It stays the same across restarts, so a flood gains nothing by one.
 func (p *passes) issue(e *env.Env, source netip.AddrPort) wire.Pass {
 	return wire.Pass(p.hash(e, passUse, source))
 }
 
-func (p *passes) keep(e *env.Env, giver netip.AddrPort, pass wire.Pass) {
-	p.held.Put(uint32(p.hash(e, indexUse, giver)), pass)
+func (p *passes) keep(e *env.Env, giver netip.AddrPort, given proof) {
+	p.held.Put(uint32(p.hash(e, indexUse, giver)), given)
+}
+
+func (p *passes) latest(e *env.Env, giver netip.AddrPort) (proof, bool) {
+	return p.held.Get(uint32(p.hash(e, indexUse, giver)))
 }
 
 func (p *passes) show(e *env.Env, to netip.AddrPort) wire.Pass {
-	pass, _ := p.held.Get(uint32(p.hash(e, indexUse, to)))
-	return pass
+	given, _ := p.latest(e, to)
+	return given.pass
 }
 
 // The uses of the secret. Tickets have one for each period.

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -19,17 +20,28 @@ const turnRequests = 128
 // bulkPatience is how long a bulk lookup lets single calls go first. After that it counts as one of them.
 const bulkPatience = 3 * time.Second
 
+// A queue of longQueue jobs is not gone through for each that joins it, but for one in sweepEvery.
+const longQueue, sweepEvery = 256, 32
+
 // A scheduler holds the peer's own work back for the sake of the window and the upload cap. A job begins only
 // while no request of its own priority waits, so the requests that wait are those of a few jobs, and what has begun is finished.
 type scheduler struct {
+	// rescues has every job that has been admitted and is one.
+	rescues []*Job
 	// Both are in order of priority, and then of arrival.
 	requests []*request
 	jobs     []waitingJob
 	timer    timer.Timer
 	// running are the latest jobs to have begun, until they are seen to be over.
-	running []runningJob
+	running   []runningJob
+	reclaimed time.Time
+	// carriers has the queued request that further ones for a peer can ride with.
+	carriers map[keyspace.Point]*request
 	// begun counts the jobs that have, and turns counts a convoy of them as one.
 	begun, turns int
+	// admitted counts the jobs that have queued, and estimate is the last Delay of a lookup.
+	admitted int
+	estimate estimate
 	// passed counts the queued requests that have left since a job last began, but for those of lookups.
 	passed int
 	// retried is run up by retries, and each job that begins pays off one.
@@ -45,8 +57,17 @@ type scheduler struct {
 	unpacking bool
 	// apart says that the lookups of the last convoy asked different peers.
 	apart bool
+	// repairsTurn says that the last request to go by the share of background work was a renewal's.
+	repairsTurn bool
 	// capped is when anything last had to wait for the upload cap.
 	capped time.Time
+}
+
+type estimate struct {
+	delay time.Duration
+	// It was made at that time, when so many jobs had been admitted.
+	at       time.Time
+	admitted int
 }
 
 type waitingJob struct {
@@ -60,8 +81,15 @@ type waitingJob struct {
 // Admit calls begin once there is room for another lookup or publish, unless the job is over first.
 func (ep *Endpoint) Admit(job *Job, begin func()) {
 	s := &ep.scheduler
-	s.jobs = slices.DeleteFunc(s.jobs, func(w waitingJob) bool { return w.Over })
+	s.admitted++
+	if len(s.jobs) < longQueue || s.admitted%sweepEvery == 0 {
+		s.jobs = slices.DeleteFunc(s.jobs, func(w waitingJob) bool { return w.Over })
+	}
 	s.jobs = insert(s.jobs, waitingJob{job, begin, ep.env.Now(), s.begun})
+	job.sentBefore = int32(job.Sent)
+	if job.isRescue() && !slices.Contains(s.rescues, job) {
+		s.rescues = append(s.rescues, job)
+	}
 	ep.releaseSoon()
 }
 
@@ -72,8 +100,26 @@ func (ep *Endpoint) releaseSoon() {
 	}
 }
 
+// releaseIfWaiting is for when the window has gained room.
+func (ep *Endpoint) releaseIfWaiting() {
+	if ep.scheduler.timer.Running() {
+		ep.env.Reset(&ep.scheduler.timer, 0)
+	}
+}
+
 // Delay estimates how long a new job would wait to begin and to be heard, from how quickly the queue has moved.
 func (ep *Endpoint) Delay(purpose wire.Purpose) time.Duration {
+	s := &ep.scheduler
+	if purpose != wire.ForLookup || len(s.jobs) < longQueue {
+		return ep.delay(purpose)
+	}
+	if s.admitted-s.estimate.admitted >= sweepEvery || ep.env.Since(s.estimate.at) > maxGap {
+		s.estimate = estimate{ep.delay(purpose), ep.env.Now(), s.admitted}
+	}
+	return s.estimate.delay
+}
+
+func (ep *Endpoint) delay(purpose wire.Purpose) time.Duration {
 	s, ahead := &ep.scheduler, 0
 	doubling := ep.Window.doubling() && ep.env.Since(s.capped) >= lingers
 	var each time.Duration
@@ -154,7 +200,7 @@ func (ep *Endpoint) enqueue(r *request) {
 
 // enqueueToShare queues r even if there is room for it, so that others for its peer can join it.
 func (ep *Endpoint) enqueueToShare(r *request) {
-	ep.scheduler.requests = insert(ep.scheduler.requests, r)
+	ep.scheduler.queue(r)
 	if ep.scheduler.gathering != nil {
 		ep.board(r)
 	}
@@ -164,7 +210,7 @@ func (ep *Endpoint) enqueueToShare(r *request) {
 // wait returns 0 if something of the given rank may be sent, and otherwise when to ask again.
 func (ep *Endpoint) wait(job *Job, rank Rank) time.Duration {
 	wait := ep.uplink.Wait(ep.env.Now(), rank)
-	if job.Purpose.Background() {
+	if job.Purpose.Background() && !ep.hurries(job) {
 		wait = max(wait, ep.uplink.Yields(ep.env.Now()))
 	}
 	if ep.Window.exempt(job) {
@@ -255,10 +301,11 @@ func (ep *Endpoint) releaseOwed() bool {
 	if ep.uplink.Wait(ep.env.Now(), spare) == 0 {
 		return false
 	}
-	if i := s.urgentRequests(); i < len(s.requests) {
+	if i := s.nextInBackground(); i < len(s.requests) {
 		if ep.wait(s.requests[i].job, Requests) > 0 {
 			return false
 		}
+		s.repairsTurn = s.requests[i].job.Purpose != wire.ForRepair
 		ep.sendQueued(i)
 		return true
 	}
@@ -270,32 +317,37 @@ func (ep *Endpoint) releaseOwed() bool {
 	return true
 }
 
-// releaseRenewal lets a job that is Lapsing begin, or send its record, ahead of all else while the peer is strained.
-// It reports whether it did. The window may then carry only two requests a second, which lookups would keep full.
+// nextInBackground returns the index of the background request whose turn it is, or the queue's length. Renewals and
+// repair take turns, since renewals fail and are repeated for as long as their holders are catching up.
+func (s *scheduler) nextInBackground() int {
+	repair := sort.Search(len(s.requests), func(i int) bool { return s.requests[i].job.Purpose == wire.ForRepair })
+	if s.repairsTurn && repair < len(s.requests) {
+		return repair
+	}
+	return s.urgentRequests()
+}
+
+// hurries reports whether a rescue cannot wait for its usual turn.
+func (ep *Endpoint) hurries(job *Job) bool { return job.isRescue() && (job.Imminent || ep.Strained()) }
+
+// releaseRenewal lets go of one job or request of a rescue, ahead of all else, and reports whether it did. It would
+// otherwise wait behind lookups, or behind other renewals that ask the dead again and again.
 func (ep *Endpoint) releaseRenewal() bool {
-	if !ep.Strained() {
+	s := &ep.scheduler
+	s.rescues = slices.DeleteFunc(s.rescues, func(job *Job) bool { return !job.isRescue() })
+	if len(s.rescues) == 0 {
 		return false
 	}
-	s := &ep.scheduler
-	job := slices.IndexFunc(s.jobs, func(w waitingJob) bool { return w.Lapsing })
-	if job >= 0 && ep.wait(s.jobs[job].Job, Requests) == 0 {
-		ep.beginConvoy(job)
+	mayGo := func(job *Job) bool { return ep.hurries(job) && ep.wait(job, Requests) == 0 }
+	if i := slices.IndexFunc(s.jobs, func(w waitingJob) bool { return mayGo(w.Job) }); i >= 0 {
+		ep.beginConvoy(i)
 		return true
 	}
-	next := -1
-	for i, r := range s.requests {
-		_, store := r.body.(*wire.Store)
-		// The one that has sent least goes first, so that each record soon has some holders.
-		neediest := next < 0 || r.job.Sent < s.requests[next].job.Sent
-		if store && r.job.Lapsing && neediest {
-			next = i
-		}
+	i := slices.IndexFunc(s.requests, func(r *request) bool { return mayGo(r.job) })
+	if i >= 0 {
+		ep.sendQueued(i)
 	}
-	if next < 0 || ep.wait(s.requests[next].job, Requests) > 0 {
-		return false
-	}
-	ep.sendQueued(next)
-	return true
+	return i >= 0
 }
 
 // urgentRequests and urgentJobs return how many come before the background work.
@@ -309,10 +361,7 @@ func (s *scheduler) urgentJobs() int {
 
 // sendQueued takes the ith request out of the queue, and sends it if anyone still waits for it.
 func (ep *Endpoint) sendQueued(i int) {
-	r := take(&ep.scheduler.requests, i)
-	if r.wanted() {
-		ep.transmitWithOthers(r)
-	}
+	ep.transmitWithRiders(take(&ep.scheduler.requests, i))
 }
 
 // promoteBulk makes a single call of the first bulk lookup, if those have kept it and all others waiting too long.
@@ -340,10 +389,13 @@ func (s *scheduler) nextJob(requests []*request, jobs []waitingJob) (next int, d
 	if s.turns%upkeepShare > 0 {
 		return 0, urgent
 	}
-	for i, w := range jobs {
+	// Single lookups come first, and may be thousands. The first of them is the oldest.
+	lookup := Job{Purpose: wire.ForLookup}
+	others := sort.Search(len(jobs), func(i int) bool { return jobs[i].priority() > lookup.priority() })
+	for i, w := range jobs[others:] {
 		older := jobs[next].Bulk || w.since.Before(jobs[next].since)
 		if older && !w.Bulk {
-			next = i
+			next = others + i
 		}
 	}
 	if len(requests) > 0 && requests[0].job.Bulk {
@@ -362,6 +414,11 @@ func insert[T interface{ priority() int }](queue []T, item T) []T {
 
 func take[T any](queue *[]T, i int) T {
 	item := (*queue)[i]
-	*queue = slices.Delete(*queue, i, i+1)
+	if i == 0 && len(*queue) > 1 {
+		clear((*queue)[:1])
+		*queue = (*queue)[1:] // A long queue must not be moved for each item.
+	} else {
+		*queue = slices.Delete(*queue, i, i+1)
+	}
 	return item
 }

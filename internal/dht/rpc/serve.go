@@ -39,7 +39,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	now, pass := ep.env.Now(), ep.passes.issue(ep.env, ep.Source(from))
 	proven := h.Pass() == pass
 	err := ep.admit(from, proven)
-	sifting := errors.Is(err, errOverCap) && ep.Urgent != nil && ep.uplink.Admits(now, ep.Source(from), proven, Urgent)
+	sifting := errors.Is(err, errOverCap) && ep.worthSifting(from, proven)
 	if err != nil && !sifting {
 		ep.unread.note(now, h.Sender)
 		ep.turnAway(h, from, pass)
@@ -50,8 +50,7 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 		ep.charge(from, proven, 0, requestTime)
 		return err
 	}
-	// Background work has its own share, which urgent requests must not take from it.
-	if sifting && !ep.Urgent(request.Body) && !request.Purpose.Background() {
+	if sifting && !ep.uplink.Admits(now, ep.Source(from), proven, ep.needOf(request)) {
 		ep.charge(from, proven, h.Sender.Prefix(), requestTime)
 		ep.unread.note(now, h.Sender)
 		ep.turnAway(h, from, pass)
@@ -76,6 +75,25 @@ func (ep *Endpoint) receiveRequest(h wire.Header, from netip.AddrPort, datagram 
 	return err
 }
 
+// worthSifting reports whether a request may have a claim to the cap although lookups have used up theirs. Its purpose
+// is sealed, so only opening it can tell. Without that, readers would starve the repair that they are waiting for.
+func (ep *Endpoint) worthSifting(from netip.AddrPort, proven bool) bool {
+	admits := func(need Need) bool { return ep.uplink.Admits(ep.env.Now(), ep.Source(from), proven, need) }
+	if ep.Urgent != nil && admits(Urgent) {
+		return true
+	}
+	return proven && (admits(Repairing) || admits(Publishing))
+}
+
+// needOf returns the need of a request. Background work has its own share, which urgent requests must not take from it.
+func (ep *Endpoint) needOf(request *wire.Packet) Need {
+	need := needOf(request.Purpose)
+	if need == Usual && ep.Urgent != nil && ep.Urgent(request.Body) {
+		return Urgent
+	}
+	return need
+}
+
 // A visit is a datagram of requests that has been opened, with all that it takes to reply.
 type visit struct {
 	ep      *Endpoint
@@ -93,13 +111,17 @@ func (v *visit) serve(length int, refusal *wire.Refusal) time.Duration {
 	if bundle, ok := v.request.Body.(*wire.Bundle); ok {
 		return v.serveBundle(bundle, length, refusal)
 	}
+	room, paid := v.request.Room(length, v.from)
+	if refusal == nil && !paid && !v.proven {
+		refusal = &wire.Refusal{Reason: wire.NoPass}
+	}
 	if refusal != nil {
 		v.reply(v.request.ID, refusal)
 		return 0
 	}
 	before := v.ep.env.Spent()
 	v.ep.Serve(&Inquiry{
-		Packet: v.request, Addr: v.from, Claimant: v.Claimant, Room: wire.Room(length, v.from) - v.ep.raise().Size(),
+		Packet: v.request, Addr: v.from, Claimant: v.Claimant, Room: room - v.ep.raise().Size(),
 		Reply: func(body wire.Body) { v.reply(v.request.ID, body) },
 	})
 	return v.ep.env.Spent() - before
@@ -160,7 +182,8 @@ func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort, pass wire.Pass)
 	if gate.Floods(now, from) {
 		ep.noteFlood(from, proven, pass)
 	}
-	if busy := ep.codec.Busy(ep.out.Spare(), h, pass); ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
+	busy := ep.codec.Busy(ep.out.Spare(), h, pass)
+	if ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
 		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable, From: ep.ArrivedAt})
 	}
 }

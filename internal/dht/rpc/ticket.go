@@ -10,8 +10,8 @@ import (
 const (
 	// A ticket is good in the ticketPeriod in which it was issued, and in the next.
 	ticketPeriod = 5 * time.Minute
-	// heldTickets is for how many peers we keep one, at least.
-	heldTickets = 256
+	// heldTickets is for how many peers we keep one, at least. Only a reader that sends Bundles is given any.
+	heldTickets = 4096
 )
 
 // A heldTicket is one that a peer has given us.

@@ -1,6 +1,9 @@
 package rpc
 
-import "github.com/lanternway/lanternway/internal/identity"
+import (
+	"github.com/lanternway/lanternway/internal/dht/threat"
+	"github.com/lanternway/lanternway/internal/identity"
+)
 
 // A lost poll looks like a dead member. Where most datagrams are lost, a peer would conclude that most members are
 // gone, settle for the few whom it hears, and send without a window, which loses more. But the dead send nothing.
@@ -24,6 +27,13 @@ type unanswering struct {
 func (g *Gauge) Overdue(s Sample, member identity.Key) {
 	u, i := &g.unanswering, s%Samples
 	u.samples[i], u.members[i], u.ticks[i] = int32(s), member.Prefix(), 0
+}
+
+// Forgive forgets which members have not answered, for when they could not have. They then do not seem to be losing
+// datagrams once they are heard.
+func (g *Gauge) Forgive() {
+	g.unanswering = unanswering{}
+	g.update()
 }
 
 // heard takes the sender of any authentic datagram. It reports whether that member had passed for silent.
@@ -78,7 +88,7 @@ func (ep *Endpoint) noteHeard(sender identity.Key) {
 	if _, unraised := ep.unraised.Get(sender.Prefix()); unraised {
 		return // Its replies are not lost. It is no member any more, though it may still be listed.
 	}
-	if ep.Gauge.heard(sender) && ep.Gauge.heardShare() >= Plenty/2 {
+	if ep.Gauge.heard(sender) && ep.Gauge.heardShare() >= threat.Plenty/2 {
 		ep.env.After(0, ep.Resample)
 	}
 }

@@ -23,7 +23,7 @@ const (
 // So the lower ranks stop first, and leave what there is to the higher.
 type Rank time.Duration
 
-// The ranks. Strangers rank between heavy and light, by how much they have had, and half as high with their background work.
+// The ranks. Strangers rank between heavy and light, by how much they have had, and lower with their writes and repair.
 const (
 	// spare is for the peer's own background work, beyond its share. It gets what nobody else wants.
 	spare = heavy / 2
@@ -44,16 +44,20 @@ const (
 	// A source grows heavier while it takes more than one part in fairShare of the
 	// cap, and its subnet at four times that. They can get no heavier than heaviest.
 	fairShare, heaviest = 64, 30 * time.Second
-	// Strangers may have one part in answerShare, however much the peer has to send. Answers are about half of
-	// all that lookups cost, so with less, peers whose caps are full would all ask and ask again, and few would answer.
-	// Background work may have one part in backgroundShare, however many lookups there
-	// are: the peer's own has that part of the cap, and that of strangers has that part of their share.
-	answerShare, backgroundShare = 2, 4
-	// Strangers' publishes may have one part in publishShare of their share, however many lookups there are.
-	publishShare = 3
-	// Saying no may take one part in noticeShare. With the other shares that would leave the peer's own calls too
-	// little, so while none can begin it takes one part in leanNoticeShare.
-	noticeShare, leanNoticeShare = 10, 40
+	// The peer's own calls keep one part in callShare, and answers may have what its background work leaves of the
+	// rest. They are over half of all that lookups cost. A refusal wastes the request and causes retries, whereas a
+	// call that is turned away at its own peer has cost nothing.
+	callShare = 4
+	// However many lookups there are, the peer's own background work may have one part in backgroundShare, its answers to
+	// others' repair one in repairShare, and those to their publishes and renewals one in writeShare. Repair has a part
+	// to itself because writes fail and are repeated until it is done.
+	backgroundShare, repairShare, writeShare = 4, 8, 6
+	// The answers to publishes may have one part in publishShare if lookups leave that.
+	publishShare = 2
+	// Writers' retries may have one part in writeRetryShare of a cap that others want. A round takes about roundBytes.
+	writeRetryShare, roundBytes = 8, jobBytes / 2
+	// Saying no may take one part in noticeShare, out of the answers'. Whoever is not told takes the peer for dead.
+	noticeShare = 10
 )
 
 // A Need is how soon a stranger's request is served when the cap is full.
@@ -61,7 +65,8 @@ type Need uint8
 
 // The needs, from the least.
 const (
-	Background Need = iota
+	Repairing Need = iota
+	Renewing
 	// Publishing gives way to lookups, since a reader whom the holders turn away hears only liars.
 	Publishing
 	Usual
@@ -72,8 +77,10 @@ const (
 // One who calls its work a lookup gets what a lookup would.
 func needOf(purpose wire.Purpose) Need {
 	switch {
-	case purpose.Background():
-		return Background
+	case purpose == wire.ForRepair:
+		return Repairing
+	case purpose == wire.ForRenewal:
+		return Renewing
 	case purpose == wire.ForPublish:
 		return Publishing
 	}
@@ -86,6 +93,8 @@ type Uplink struct {
 	sent, notices, begun timer.Bucket
 	// background is run up by the requests of the peer's own background work.
 	background timer.Bucket
+	// retries is run up by the rounds that its writers repeat.
+	retries timer.Bucket
 	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
 	all, proven ledger
 	// regulars are the hosts that have been answered with their pass while the cap had room to spare. They have
@@ -95,16 +104,33 @@ type Uplink struct {
 }
 
 // shares are what some strangers have had together, of the parts of the cap that are kept for them.
-type shares struct{ answers, background, publishing timer.Bucket }
+type shares struct{ answers, repair, writes, publishing timer.Bucket }
 
 func (s *shares) spend(now time.Time, need Need, d time.Duration) {
-	s.answers.Spend(now, d*answerShare)
+	s.answers.Spend(now, d*callShare/(callShare-1))
 	switch need {
-	case Background:
-		s.background.Spend(now, d*answerShare*backgroundShare)
+	case Repairing:
+		s.repair.Spend(now, d*repairShare)
+	case Renewing:
+		s.writes.Spend(now, d*writeShare)
 	case Publishing:
-		s.publishing.Spend(now, d*answerShare*publishShare)
+		s.writes.Spend(now, d*writeShare)
+		s.publishing.Spend(now, d*publishShare)
 	}
+}
+
+// used returns how far ahead of their share the answers to a need are.
+func (s *shares) used(now time.Time, need Need) Rank {
+	owed := func(b *timer.Bucket) Rank { return Rank(b.Forgive(now, time.Duration(NewWork))) }
+	switch need {
+	case Repairing:
+		return owed(&s.repair)
+	case Renewing:
+		return owed(&s.writes)
+	case Publishing:
+		return min(owed(&s.writes), max(owed(&s.publishing), owed(&s.answers)))
+	}
+	return owed(&s.answers)
 }
 
 // A ledger is what strangers have had: together, and by source and subnet.
@@ -122,19 +148,16 @@ func (l *ledger) rank(now time.Time, addr netip.AddrPort, need Need, from *share
 	source, _ := l.sources.Get(addr)
 	subnet, _ := l.subnets.Get(network.SubnetOf(addr.Addr()))
 	weight := float64(source.Forgive(now, heaviest)+subnet.Forgive(now, heaviest)) / float64(2*heaviest)
-	rank, share := light-Rank(weight*float64(light-heavy)), &from.answers
+	rank := light - Rank(weight*float64(light-heavy))
 	switch need {
-	case Background:
-		rank, share = rank/2, &from.background
-	case Publishing:
+	case Repairing:
+		rank /= 2
+	case Renewing, Publishing:
 		rank = rank * 3 / 4
-		if from.publishing.Forgive(now, time.Duration(NewWork)) < share.Owed(now) {
-			share = &from.publishing
-		}
 	case Urgent:
 		rank += urgency
 	}
-	if Rank(share.Forgive(now, time.Duration(NewWork))) < rank {
+	if from.used(now, need) < rank {
 		return owed
 	}
 	return rank
@@ -194,9 +217,30 @@ func (u *Uplink) Yields(now time.Time) time.Duration {
 
 // SentInBackground books a request that Send has let through against the share of background work.
 func (u *Uplink) SentInBackground(now time.Time, bytes int) {
-	if u != nil {
-		u.background.Spend(now, u.time(bytes)*backgroundShare)
+	if u == nil {
+		return
 	}
+	u.background.Spend(now, u.time(bytes)*backgroundShare)
+	u.takeFromAnswers(now, bytes)
+}
+
+// takeFromAnswers books bytes that must not come out of the share of the peer's own calls.
+func (u *Uplink) takeFromAnswers(now time.Time, bytes int) {
+	for _, s := range [...]*shares{&u.all.shares, &u.proven.shares, &u.regularShares} {
+		s.spend(now, Usual, u.time(bytes))
+	}
+}
+
+// MayRewrite reports whether a writer may ask a home once more, and if so books that.
+func (u *Uplink) MayRewrite(now time.Time) bool {
+	if u.Wait(now, spare) == 0 {
+		return true
+	}
+	if Rank(u.retries.Owed(now)) >= NewWork {
+		return false
+	}
+	u.retries.Spend(now, u.time(roundBytes)*writeRetryShare)
+	return true
 }
 
 // Send books a datagram, unless it would break the cap.
@@ -265,11 +309,8 @@ func (u *Uplink) Notifies(now time.Time, bytes int) bool {
 	if u.notices.Forgive(now, 2*burst) >= burst {
 		return false
 	}
-	share := noticeShare
-	if Rank(u.sent.Owed(now)) > NewWork {
-		share = leanNoticeShare
-	}
-	u.notices.Spend(now, u.time(bytes)*time.Duration(share))
+	u.notices.Spend(now, u.time(bytes)*noticeShare)
+	u.takeFromAnswers(now, bytes)
 	return true
 }
 

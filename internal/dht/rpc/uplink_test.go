@@ -104,6 +104,12 @@ func TestAnswersHaveHalfOfACapThatThePeersOwnLookupsFill(t *testing.T) {
 }
 
 func TestOurOwnCallsLeaveBackgroundWorkItsShare(t *testing.T) {
+	t.Run("padded", func(t *testing.T) { shareWithRenewals(t, &wire.Sync{}, 1) })
+	// It takes three times as many to make jobs of the same size.
+	t.Run("unpadded", func(t *testing.T) { shareWithRenewals(t, &wire.Find{}, 3) })
+}
+
+func shareWithRenewals(t *testing.T, request wire.Request, times int) {
 	net := rpctest.New(1)
 	them := answering(net, 0)
 	net.UploadCap = 100_000
@@ -111,10 +117,10 @@ func TestOurOwnCallsLeaveBackgroundWorkItsShare(t *testing.T) {
 	// Each job is followed by another once its last request is answered.
 	var work func(purpose wire.Purpose, requests int)
 	work = func(purpose wire.Purpose, requests int) {
-		job, out := &rpc.Job{Purpose: purpose}, requests
+		job, out := &rpc.Job{Purpose: purpose}, times*requests
 		us.Endpoint.Admit(job, func() {
-			for range requests {
-				us.Endpoint.Call(job, them.Contact, &wire.Find{}, patience, func(*wire.Packet) {
+			for range times * requests {
+				us.Endpoint.Call(job, them.Contact, request, patience, func(*wire.Packet) {
 					if out--; out == 0 {
 						work(purpose, requests)
 					}

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/threat"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 const (
 	// WarningGap is how often an overloaded member tells its neighbours so, and warningLife how long they believe it.
-	WarningGap, warningLife = 45 * time.Second, time.Minute
+	// Meanwhile they take nobody for dead, so that is little more than the RipeAfter which polls need to show a death.
+	WarningGap, warningLife = 20 * time.Second, 30 * time.Second
 	// Neighbours is how many members it tells, and so about how many can warn any one peer.
 	Neighbours = 48
 	// someWarnings is more than a few stragglers explain, and few enough to have come in the first second or two
@@ -34,7 +36,7 @@ type warning struct {
 
 // Add takes a neighbour's warning, in a network of the given size.
 func (w *Warnings) Add(now time.Time, from keyspace.Point, size float64) {
-	w.fewer = max(manyWarnings-max(int(math.Ceil(Plenty*size)), someWarnings), 0)
+	w.fewer = max(manyWarnings-max(int(math.Ceil(threat.Plenty*size)), someWarnings), 0)
 	others := slices.DeleteFunc(w.latest, func(old warning) bool { return old.from == from })
 	w.latest = slices.Insert(others[:min(len(others), manyWarnings-1)], 0, warning{from, now})
 }

@@ -28,7 +28,7 @@ func (s *Server) ServeAudit(q *rpc.Inquiry, m *wire.Audit, duty func(keyspace.Po
 }
 
 func (s *Server) audit(q *rpc.Inquiry, m *wire.Audit) *wire.Audited {
-	owner, reply := record.TagOf(q.Sender), new(wire.Audited)
+	owner, reply := record.TagOf(q.Sender), &wire.Audited{Returned: s.Returned(), Forgot: s.Forgot()}
 	cutoff := wire.Cutoff(q.Clock)
 	for i, part := range m.Parts {
 		var sum uint32

@@ -32,7 +32,8 @@ func (s *Store) liveSize() uint64 {
 
 // overgrown reports whether updates have outrun the freeing of segments so far that no more may be taken.
 func (s *Store) overgrown() bool {
-	return s.vault != nil && s.vault.end-s.vault.start > 3*uint64(s.ledger.quota)+2*s.liveSize()+4*disk.SegmentSize
+	v := s.vault
+	return v != nil && (v.end-v.start > 3*uint64(s.ledger.quota)+2*s.liveSize()+4*disk.SegmentSize || v.outrunsSpared())
 }
 
 // clean frees the segments that nothing is left in, and begins to empty the oldest one if the vault is too long.
@@ -43,25 +44,42 @@ func (s *Server) clean() {
 	}
 	oldest := v.end
 	for st := range v.stubs.each(wire.Everything) {
-		if st.at != inLog {
+		if st.at != inLog && !v.stuck[st.point] {
 			oldest = min(oldest, v.address(st.at))
 		}
 	}
-	if start := oldest / disk.SegmentSize * disk.SegmentSize; start > v.start {
-		v.start = start
-		v.segments = slices.DeleteFunc(v.segments, func(n uint64) bool { return n < start/disk.SegmentSize })
-		s.journal.Write(s.SegmentsEntry())
-		s.journal.Write(disk.InVault(start, ""))
+	start := max(v.start, oldest/disk.SegmentSize*disk.SegmentSize)
+	switch spared := v.copiesBefore(start); {
+	case start == v.start && slices.Equal(spared, v.spared):
+	case len(spared) > 0:
+		s.freeAround(start, spared)
+		return
+	default:
+		s.free(start, nil)
 	}
-	v.moves.before = 0
-	if v.end-v.start > 2*(s.liveSize()+disk.SegmentSize) {
-		v.moves.before = v.start + disk.SegmentSize
+	v.moves.before = v.start
+	isTooLong := v.end-v.start > 2*(s.liveSize()+disk.SegmentSize)
+	if isTooLong {
+		v.moves.before += disk.SegmentSize
 	}
-	if v.moves.before == 0 && len(s.copies.runs) == 0 {
+	if !isTooLong && len(s.copies.runs)+len(v.spared) == 0 {
 		return
 	}
 	v.moves.points = v.due()
-	s.move()
+	if len(v.moves.points) > 0 {
+		s.move()
+	}
+}
+
+// free frees the segments before start, but for those with the spared addresses.
+func (s *Server) free(start uint64, spared []uint64) {
+	v := s.vault
+	v.start, v.spared = start, spared
+	freeing := disk.Freeing(start, spared)
+	isFreed := func(n uint64) bool { return n < start/disk.SegmentSize && !freeing.Spares(n) }
+	v.segments = slices.DeleteFunc(v.segments, isFreed)
+	s.journal.Write(s.SegmentsEntry())
+	s.journal.Write(freeing)
 }
 
 func (v *vault) mustMove(st *stub) bool { return st.at == inLog || v.address(st.at) < v.moves.before }
@@ -80,7 +98,7 @@ func (v *vault) due() (points []keyspace.Point) {
 	}
 	var due []entry
 	for st := range v.stubs.each(wire.Everything) {
-		if v.mustMove(st) {
+		if v.mustMove(st) && !v.stuck[st.point] {
 			due = append(due, entry{st.point, st.at})
 		}
 	}
@@ -104,12 +122,15 @@ func (s *Server) move() {
 	points := v.nextStride()
 	m.running = true
 	s.With(points, func(err error) {
-		if cmp.Or(err, s.journal.Err(), s.journal.Low()) != nil {
+		isPassable := err == nil || s.noteStuck(points)
+		if !isPassable || cmp.Or(s.journal.Err(), s.journal.Low()) != nil {
 			*m = moves{}
 			return
 		}
 		for _, point := range points {
-			s.moveKey(point)
+			if !v.stuck[point] {
+				s.moveKey(point)
+			}
 		}
 		s.journal.WhenDurable(s.journal.Written(), func(error) { s.env.After(0, s.move) })
 	})

@@ -3,8 +3,10 @@ package storage
 import (
 	"encoding/binary"
 	"strings"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -115,6 +117,21 @@ func (s *Store) Load(net network.ID, e disk.Entry) error {
 
 // Loaded reports whether s has taken any entry of an earlier life.
 func (s *Store) Loaded() bool { return s.loaded }
+
+// LastSent returns a time at or after which s took a record that is not self's, or zero. An owner can date a record
+// ahead, so only the holder's own times count in full.
+func (s *Store) LastSent(self identity.Key) time.Time {
+	var millis int64
+	for c := range s.copies.in(wire.Everything) {
+		if c.Record.Owner() != self {
+			millis = max(millis, c.Since, c.Record.Issued().Add(-network.Skew).UnixMilli())
+		}
+	}
+	if millis == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(millis)
+}
 
 // InPieces returns a function that gives what s has on the shelf disk.Held, a few entries at each call and then none.
 // s may change between calls.

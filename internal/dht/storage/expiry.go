@@ -54,6 +54,7 @@ func (s *Server) eraseFromVault(byClock bool) {
 	}
 	if len(over) < eraseStride {
 		s.trimSoon()
+		s.vault.stuck = nil // Each sweep tries them again.
 		s.clean()
 		return
 	}

@@ -20,7 +20,7 @@ const ranking = 2
 // A rank that owners cannot choose has no index, so this goes through all copies. It looks at the records of only a few.
 func (s *Store) pageOf(page []*Copy, now time.Time, p wire.Page, copies []Copy) (_ []*Copy, more bool) {
 	s.glances += ranking * uint64(len(copies))
-	var room [3][wire.MaxLimit + 1]ranked // The lists stay on the stack.
+	var room [3][wire.MaxLimit + wire.MaxSpares + 1]ranked // The lists stay on the stack.
 	var seniors, drawn shortlist
 	lowest := shortlist(room[0][: 0 : p.Limit+1])
 	if p.After == 0 {
@@ -59,7 +59,7 @@ func (s *Store) pageOf(page []*Copy, now time.Time, p wire.Page, copies []Copy) 
 
 // withSpares adds the next owners by rank to a first page. Any owner may be the first to leave while the page is cached.
 func (s *Store) withSpares(page []*Copy, now time.Time, p wire.Page, copies []Copy) []*Copy {
-	lowest, _ := s.pageOf(nil, now, wire.Page{Limit: wire.MaxLimit, Salt: p.Salt, After: 1}, copies)
+	lowest, _ := s.pageOf(nil, now, wire.Page{Limit: p.Limit + wire.MaxSpares, Salt: p.Salt, After: 1}, copies)
 	for _, c := range lowest {
 		if len(page) < p.Limit+wire.MaxSpares {
 			page = include(page, c)

@@ -113,12 +113,34 @@ func TestAPeerSaysAndSignsNoMoreThanItsDutyAllows(t *testing.T) {
 		s := newScene()
 		older, newer := s.owner.Sign(keyOf(0), time.Minute), s.owner.Sign(keyOf(0), 0)
 		s.store(newer)
+		s.store(s.holder.Sign(keyOf(0), 0))
 		s.duty = duty
 		_, signed := s.store(s.owner.Sign(keyOf(1), 0)).(*wire.Stored)
 		get := &wire.Get{Point: keyOf(0).Point(s.env.Network, 0), Page: wire.Page{Limit: 20}, Have: []record.Version{older.Version()}}
 		a := s.owner.Ask(s.holder, get).(*wire.Answer)
-		if got := (does{len(s.writes) == 2, signed, slices.Contains(a.Records, newer), len(a.Page) > 0, a.Replica}); got != want {
+		if got := (does{len(s.writes) == 3, signed, slices.Contains(a.Records, newer), len(a.Page) > 0, a.Replica}); got != want {
 			t.Errorf("with duty %d it %+v", duty, got)
+		}
+	}
+}
+
+func TestAPeerThatIsBehindShowsAKeysOnlyRecordAndDoesNotVouchForIt(t *testing.T) {
+	s := newScene()
+	only := s.owner.Sign(keyOf(0), 0)
+	s.store(only)
+	s.duty = Behind
+	get := &wire.Get{Point: keyOf(0).Point(s.env.Network, 0), Page: wire.Page{Limit: 20}}
+	if a := s.owner.Ask(s.holder, get).(*wire.Answer); !slices.Contains(a.Records, only) || a.Replica || !a.Filling {
+		t.Errorf("it answers %+v", a)
+	}
+}
+
+func TestAnAnswerKeepsTheDoubtOfASourceThatItHasNoRoomToName(t *testing.T) {
+	s := newScene()
+	for _, source := range []wire.Source{{}, {Needed: true}, {Needed: true, Indispensable: true}} {
+		var a wire.Answer
+		if s.addDoubts(&a, 0, []wire.Source{source}); a.Unsure != source.Needed || a.Outdated != source.Indispensable {
+			t.Errorf("without %+v it answers %+v", source, a)
 		}
 	}
 }

@@ -18,6 +18,7 @@ type vault struct {
 	cache cache
 	reads reads
 	moves moves
+	detour
 	// The addresses from start to end are in use.
 	start, end uint64
 	// segments has the number of each that has an entry, in order.
@@ -36,11 +37,12 @@ type Paging struct {
 	Serve func(*rpc.Inquiry)
 }
 
-// An entry of the vault has one of two values, with numbers big-endian:
+// An entry of the vault has one of three values, with numbers big-endian:
 //
 //	a copy:  point (8 bytes), home (2), the value that it would have on the shelf disk.Held
 //	its end: point (8), owner's tag (8)
-const vaultHead, endSize = 10, 16
+//	a void:  the first of some addresses whose entries no longer count (8), the one after their last (8), zeros (4)
+const vaultHead, endSize, voidSize = 10, 16, 20
 
 // valueSize returns the length of the value for a record of the given length.
 func valueSize(record int) int { return vaultHead + headSize + timeSize + record }
@@ -166,6 +168,8 @@ func (s *Store) loadVault(e disk.Entry) error {
 		b := []byte(e.Value)
 		point, owner := binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])
 		s.dropStub(wire.Place{Point: keyspace.Point(point), Owner: record.Tag(owner)})
+	case voidSize:
+		s.vault.loadVoid(e.Value)
 	default:
 		c, err := parseVaultValue(e.Value)
 		if err != nil {
@@ -182,6 +186,7 @@ func (s *Store) loadVault(e disk.Entry) error {
 func (s *Server) Resume() {
 	switch {
 	case s.vault != nil:
+		s.dropVoided()
 		s.loaded = s.loaded || s.vault.stubs.count > 0
 		s.openVault()
 	case s.Paging != nil && s.ledger.used > s.Paging.Above:

@@ -74,7 +74,9 @@ func (p *pager) sync(n int) {
 		case e.Value != "":
 			p.saved[disk.Entry{Shelf: e.Shelf, Key: e.Key}] = e.Value
 		case e.Shelf == disk.Vault:
-			maps.DeleteFunc(p.saved, func(old disk.Entry, _ string) bool { return old.Shelf == e.Shelf && old.Key < e.Key })
+			maps.DeleteFunc(p.saved, func(old disk.Entry, _ string) bool {
+				return old.Shelf == e.Shelf && old.Address() < e.Address() && !e.Spares(old.Address()/disk.SegmentSize)
+			})
 		default:
 			delete(p.saved, e)
 		}

@@ -37,11 +37,18 @@ func (w *watch) leaveDoubted() (was bool) {
 	return i >= 0
 }
 
-// retryDoubted has the watch look again that has been in doubt for longest, and reports whether there was one.
-func (ws *Watcher) retryDoubted() bool {
-	i := slices.IndexFunc(ws.doubted, (*watch).isInDoubt) // The others have been told already.
-	if i >= 0 {
-		ws.doubted[i].tellCallers()
+// longestInDoubt returns the watch whose turn it is to look again, if any.
+func (ws *Watcher) longestInDoubt() *watch {
+	for _, w := range ws.doubted {
+		if w.isInDoubt() { // The others have been told already.
+			return w
+		}
 	}
-	return i >= 0
+	return nil
+}
+
+func (ws *Watcher) retryDoubted() {
+	if w := ws.longestInDoubt(); w != nil {
+		w.tellCallers()
+	}
 }

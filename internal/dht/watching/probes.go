@@ -23,8 +23,8 @@ const (
 	firstProbe, probeGap = 5 * time.Second, 40 * time.Second
 	// draws is how many a page gets in one probe. With a fifth of the holders lying, all have a liar one time in 20.
 	draws = 3
-	// A poll is a lookup for a page that holders cannot confirm. It costs about pollCost bytes, and polls take only
-	// what probes leave of wholeBudget, so they hold up none.
+	// A poll is a lookup for a page that holders cannot confirm. It is charged pollCost bytes, and any more as it ends.
+	// Polls take only what probes leave of wholeBudget, so they hold up none.
 	pollCost, wholeBudget = 25_000, 850
 )
 
@@ -88,8 +88,8 @@ func (ws *Watcher) probeInTurn() {
 // probe checks the pages that are shown. A caller who has been told to look, and has yet to, needs no reminder.
 func (w *watch) probe() {
 	w.forgetUnread()
-	if w.isInDoubt() && w.mayPoll() && w.retryDoubted() {
-		w.chargePoll()
+	if doubted := w.longestInDoubt(); doubted != nil && w.isInDoubt() {
+		doubted.poll()
 	}
 	for _, p := range slices.Clone(w.pages) {
 		w.check(p, draws, unknown)
@@ -101,7 +101,7 @@ func (w *watch) check(p *page, left int, worst verdict) {
 	switch {
 	case !w.isShown(p) || !slices.Contains(w.pages, p) || p.failed:
 	case left == 0 && w.spent[worst]:
-		w.poll(p)
+		w.poll()
 	case left == 0:
 		w.spent[worst] = true
 		w.tellCallers()
@@ -112,7 +112,9 @@ func (w *watch) check(p *page, left int, worst verdict) {
 				case v == unknown || v == disputed:
 					w.check(p, left-1, max(worst, v))
 				case v == tentative || few || p.unprovable:
-					w.poll(p)
+					if w.isShown(p) {
+						w.poll()
+					}
 				default:
 					clear(w.spent[:])
 				}
@@ -121,9 +123,10 @@ func (w *watch) check(p *page, left int, worst verdict) {
 	}
 }
 
-func (w *watch) poll(p *page) {
-	if w.isShown(p) && w.mayPoll() {
-		w.chargePoll()
+func (w *watch) poll() {
+	if w.mayPoll() {
+		w.chargePoll(pollCost)
+		w.polled, w.paid = true, pollCost
 		w.tellCallers()
 	}
 }
@@ -131,7 +134,9 @@ func (w *watch) poll(p *page) {
 // mayPoll allows for a probe that has just been charged.
 func (ws *Watcher) mayPoll() bool { return ws.whole.Owed(ws.env.Now()) < probeGap/4 }
 
-func (ws *Watcher) chargePoll() { ws.whole.Spend(ws.env.Now(), pollCost*time.Second/wholeBudget) }
+func (ws *Watcher) chargePoll(bytes int) {
+	ws.whole.Spend(ws.env.Now(), time.Duration(bytes)*time.Second/wholeBudget)
+}
 
 // draw takes holders from our own list, or else has one lister draw them. It calls drawn once, perhaps with none.
 // few says that most are silent, so these may be only those on our side of a partition.

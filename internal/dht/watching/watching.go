@@ -66,6 +66,9 @@ type watch struct {
 	reconciling bool
 	// noticed says that a notice has come since the last lookup began.
 	noticed bool
+	// polled says that a poll has yet to settle. Its callers' retries are part of its cost, of which paid is left.
+	polled bool
+	paid   int
 	// pages has the last outcome for each cursor.
 	pages []*page
 	// expiry tells the callers that a record on a page has expired.
@@ -125,8 +128,9 @@ func (w *watch) end() {
 
 func (w *watch) ended() bool { return len(w.callers) == 0 }
 
-// Begin makes q a lookup for the watch of its key, if there is one. It returns what to call with the answer.
-func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
+// Begin makes q a lookup for the watch of its key, if there is one. It returns what to call with the answer, by when
+// cost must be that of the lookup.
+func (ws *Watcher) Begin(q *query.Query, cost *rpc.Traffic) (looked func(query.Answer)) {
 	w := ws.byKey[q.Key]
 	if w == nil || !q.Watched {
 		return func(query.Answer) {}
@@ -140,8 +144,13 @@ func (ws *Watcher) Begin(q *query.Query) (looked func(query.Answer)) {
 	w.awaitLookup()
 	from, round := q.From, w.round
 	return func(a query.Answer) {
+		p := pageOf(from, round, a, w.env.Now())
+		if w.polled {
+			w.chargePoll(max(int(cost.Bytes)-w.paid, 0))
+			w.polled, w.paid = p.failed, max(w.paid-int(cost.Bytes), 0)
+		}
 		if !w.ended() {
-			w.looked(pageOf(from, round, a, w.env.Now()))
+			w.looked(p)
 		}
 	}
 }

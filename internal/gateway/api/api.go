@@ -77,9 +77,13 @@ type Record struct {
 	Expires   time.Time          `json:"expires"`
 	Addresses []string           `json:"addresses"`
 	// URLs has those of the addresses that are of web servers, as URLs.
-	URLs   []string `json:"urls,omitempty"`
-	Signed []byte   `json:"signed"`
-	Online Presence `json:"online,omitzero"`
+	URLs []string `json:"urls,omitempty"`
+	// Value is set for the unconfirmed record of a pointer.
+	Value  *string `json:"value,omitempty"`
+	Signed []byte  `json:"signed"`
+	// Heartbeat is set if the addresses have its IPs.
+	Heartbeat []byte   `json:"heartbeat,omitempty"`
+	Online    Presence `json:"online,omitzero"`
 	// Advice is the Obstacle and its cure in words.
 	Reach    lanternway.Reach    `json:"reach,omitempty"`
 	Obstacle lanternway.Obstacle `json:"obstacle,omitempty"`
@@ -135,6 +139,8 @@ type Answer struct {
 	Records []Record `json:"records"`
 	// Next is the cursor for more records, or empty if there are none.
 	Next string `json:"next"`
+	// Reason is set if the answer is short because the next page could not be settled.
+	Reason lanternway.Reason `json:"reason,omitempty"`
 	// Settled is always true. It tells an Answer from the early records before it.
 	Settled bool `json:"settled"`
 	Report
@@ -152,6 +158,8 @@ type Report struct {
 	Cost Traffic `json:"cost"`
 	// Attacked says that fake peers crowd around the key.
 	Attacked bool `json:"attacked"`
+	// ViaGateways says that public gateways were asked in place of the members.
+	ViaGateways bool `json:"via_gateways,omitempty"`
 	// Steps are set if a lookup was asked to explain itself.
 	Steps []Step `json:"steps,omitempty"`
 }
@@ -186,8 +194,10 @@ type Status struct {
 	BootstrapPeers int             `json:"bootstrap_peers"`
 	Network        string          `json:"network"`
 	NetworkID      string          `json:"network_id"`
+	Private        bool            `json:"private,omitempty"`
 	Role           lanternway.Role `json:"role"`
 	Listen         string          `json:"listen"`
+	Interface      string          `json:"interface,omitempty"`
 	Addresses      []string        `json:"addresses"`
 	Mapping        *Mapping        `json:"mapping,omitempty"`
 	UploadCapBytes int             `json:"upload_cap_bytes"`
@@ -243,6 +253,16 @@ type Publication struct {
 	// Name is what the node's owner calls it. No peer is told.
 	Name      string   `json:"name,omitempty"`
 	Addresses []string `json:"addresses"`
+	// URLs are as in a Record. Until the latest offer has reached its holders, they are that offer's.
+	URLs []string `json:"urls,omitempty"`
+	// Offer is what the user has offered, if anything. Announced says that a program has asked for it.
+	Offer     *Offer `json:"offer,omitempty"`
+	Announced bool   `json:"announced,omitempty"`
+	// ClientPorts are those at which the BitTorrent clients listen that have announced it, or 0 where that is not known.
+	// Only a Progress has them.
+	ClientPorts []uint16 `json:"client_ports,omitempty"`
+	// ForVisitors says that only the visitors of the node's public tracker have it.
+	ForVisitors bool `json:"for_visitors,omitempty"`
 	// Expires is zero until a version has been signed.
 	Expires   time.Time `json:"expires,omitzero"`
 	Renew     bool      `json:"renew"`
@@ -276,11 +296,23 @@ type Contact struct {
 func recordFrom(r lanternway.Record) Record {
 	return Record{
 		Owner: r.Owner, Seq: r.Seq, Renewal: r.Renewal, Expires: r.Expires.UTC(),
-		Signed: r.Signed, Online: Presence(r.Presence),
+		Signed: r.Signed, Heartbeat: r.Heartbeat, Online: Presence(r.Presence),
 		Reach: r.Reach, Obstacle: r.Obstacle, Advice: r.Obstacle.Advice(),
 		Addresses: each(r.Addresses, multiaddr.Multiaddr.String),
-		URLs:      slices.DeleteFunc(each(r.Addresses, lanternway.URLOf), func(url string) bool { return url == "" }),
+		URLs:      urlsAmong(r.Addresses),
 	}
+}
+
+func answerFrom(a lanternway.Answer) Answer {
+	return Answer{each(a.Records, recordFrom), a.Next, a.Reason, true, reportFrom(a)}
+}
+
+func reportFrom(a lanternway.Answer) Report {
+	return Report{Traffic(a.Cost), a.Attacked, a.ViaGateways, each(a.Steps, stepFrom)}
+}
+
+func urlsAmong(addresses []multiaddr.Multiaddr) []string {
+	return slices.DeleteFunc(each(addresses, lanternway.URLOf), func(url string) bool { return url == "" })
 }
 
 func publicationFrom(p lanternway.Publication) Publication {
@@ -288,6 +320,13 @@ func publicationFrom(p lanternway.Publication) Publication {
 	pub := Publication{
 		Key: p.Key, Name: p.Name, Addresses: last.Addresses, Expires: last.Expires, Renew: !p.Offer.Once,
 		Saved: p.Saved, Withdrawn: p.Withdrawn, Attacked: p.Attacked,
+	}
+	pub.URLs, pub.Announced, pub.ForVisitors = last.URLs, p.Announced, p.ForVisitors
+	if p.Owed {
+		pub.URLs = urlsAmong(p.Offer.Addresses)
+	}
+	if own := p.Own; own != nil {
+		pub.Offer = &Offer{each(own.Addresses, multiaddr.Multiaddr.String), new(own.Lifetime.Seconds()), new(!own.Once)}
 	}
 	if p.Err != nil {
 		pub.Error, pub.Findable = p.Err.Error(), errors.Is(p.Err, lanternway.ErrFewHolders)
@@ -315,6 +354,9 @@ func udpMultiaddr(addr netip.AddrPort) string {
 	ip, version := addr.Addr().Unmap().WithZone(""), 6
 	if ip.Is4() {
 		version = 4
+	}
+	if addr.Port() == 0 { // A router that changes ports has none that could be dialled.
+		return fmt.Sprintf("/ip%d/%v", version, ip)
 	}
 	return fmt.Sprintf("/ip%d/%v/udp/%d", version, ip, addr.Port())
 }

@@ -19,7 +19,11 @@ import (
 
 // readBody leaves v as it is if there is no body.
 func readBody(w http.ResponseWriter, r *http.Request, v any, example string) error {
-	body, err := readText(w, r, maxBody)
+	return readLongBody(w, r, v, example, maxBody)
+}
+
+func readLongBody(w http.ResponseWriter, r *http.Request, v any, example string, limit int64) error {
+	body, err := readText(w, r, limit)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/network"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/usertext"
 )
 
@@ -28,9 +30,15 @@ type Client struct {
 	// Token is what a node on another machine asks for.
 	Token string
 	HTTP  *http.Client
+	// Verify has lookups give only what owners have signed. A false record then fails the call with [ErrNoNode].
+	Verify bool
+	// WhileStarting, if set, is called in place of failing with [ErrStarting], and the call is then made again. The node
+	// holds each for some seconds, and has done nothing with it. Health checks, watches and lists of lookups still fail.
+	WhileStarting func()
 
 	// nodeAhead is by how many nanoseconds the node's clock is ahead of ours.
 	nodeAhead atomic.Int64
+	network   atomic.Pointer[network.ID]
 }
 
 // A Query is a [lanternway.Query] for a Client.
@@ -39,7 +47,9 @@ type Query struct {
 	Cursor  string
 	Early   func(Early)
 	Explain bool
+	Passive bool
 	Online  bool
+	Enough  int
 }
 
 // How long a client waits before it takes the node for hung. The node ends a
@@ -97,14 +107,14 @@ func (c *Client) Progress(ctx context.Context, keys []lanternway.Key) (Progress,
 
 // Find returns the records of those who provide key.
 func (c *Client) Find(ctx context.Context, key lanternway.Key, q Query) (Answer, error) {
-	return c.lookUp(ctx, q.request(providersOf(key)))
+	return c.lookUp(ctx, q.request(providersOf(key)), recordKeys(key))
 }
 
 // FindContent is Find for all the keys of one thing, such as a hybrid torrent.
 func (c *Client) FindContent(ctx context.Context, keys []lanternway.Key, q Query) (Answer, error) {
 	r := q.request("/v1/providers/" + url.PathEscape(Spell(keys)))
 	r.lookups = len(keys)
-	return c.lookUp(ctx, r)
+	return c.lookUp(ctx, r, recordKeys(keys...))
 }
 
 // Spell returns text that stands for keys in a request. If there are several, they must be info hashes.
@@ -117,15 +127,15 @@ func Spell(keys []lanternway.Key) string {
 
 // FindPeer returns a peer's address record.
 func (c *Client) FindPeer(ctx context.Context, key lanternway.PeerKey, q Query) (Answer, error) {
-	return c.lookUp(ctx, q.request("/v1/peers/"+key.String()))
+	return c.lookUp(ctx, q.request("/v1/peers/"+key.String()), []record.Key{record.AddressOf(key)})
 }
 
 // lookUp checks expiry once more. The node does so last of all, but it can be held up between that and its write, and
 // its reply can wait in a socket.
-func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
+func (c *Client) lookUp(ctx context.Context, r request, keys []record.Key) (Answer, error) {
 	if early := r.early; early != nil {
 		r.early = func(record Early) {
-			if record.Expires.After(c.now()) {
+			if c.verifyOne(ctx, keys, &record.Record) == nil && record.Expires.After(c.now()) {
 				early(record)
 			}
 		}
@@ -133,6 +143,9 @@ func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
 	// An owner who drops out may have renewed its record, so it is asked for once more.
 	for again := false; ; again = true {
 		answer, err := call[Answer](ctx, c, r)
+		if err = c.verify(ctx, keys, answer.Records, err); errors.Is(err, ErrNoNode) {
+			return Answer{}, err
+		}
 		dropped := false
 		if err == nil {
 			dropped, err = answer.dropExpired(c.now())
@@ -148,6 +161,11 @@ func (c *Client) lookUp(ctx context.Context, r request) (Answer, error) {
 
 // Status returns how the node is doing.
 func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status?check=false"})
+}
+
+// Diagnose is Status with a test of the node's lookups, which may take three seconds.
+func (c *Client) Diagnose(ctx context.Context) (Status, error) {
 	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status"})
 }
 
@@ -160,7 +178,7 @@ type request struct {
 	method, path string
 	body         any
 	early        func(Early)
-	// lookups is how many the node makes for it, one after another, if that is more than one.
+	// lookups is how many the node makes for it, if that is more than one. Earlier releases make one after another.
 	lookups int
 }
 
@@ -180,13 +198,29 @@ func (q Query) request(path string) request {
 	if q.Online {
 		values.Set("online", "true")
 	}
+	if q.Enough != 0 {
+		values.Set("enough", strconv.Itoa(q.Enough))
+	}
 	if q.Explain {
 		values.Set("explain", "true")
+	}
+	if q.Passive {
+		values.Set("passive", "true")
 	}
 	return request{method: http.MethodGet, path: path + "?" + values.Encode(), early: q.Early}
 }
 
-func call[Reply any](ctx context.Context, c *Client, r request) (reply Reply, err error) {
+func call[Reply any](ctx context.Context, c *Client, r request) (Reply, error) {
+	for {
+		reply, err := callOnce[Reply](ctx, c, r)
+		if c.WhileStarting == nil || !errors.Is(err, ErrStarting) {
+			return reply, err
+		}
+		c.WhileStarting()
+	}
+}
+
+func callOnce[Reply any](ctx context.Context, c *Client, r request) (reply Reply, err error) {
 	wait := publishWait
 	if r.method == http.MethodGet {
 		wait = max(readWait, time.Duration(r.lookups+1)*lastLookupWait)
@@ -221,10 +255,12 @@ func (c *Client) exchange(
 	response, err := c.HTTP.Do(req)
 	if err == nil {
 		c.learnTime(response, sent)
+		c.learnNetwork(response)
 		defer response.Body.Close()
 		err = take(response)
 	}
 	if _, answered := errors.AsType[*Problem](err); answered || err == nil {
+		c.dropExpiredFrom(err)
 		return err
 	}
 	if failure, ok := errors.AsType[*url.Error](err); ok {
@@ -282,9 +318,21 @@ func isANodes(reply any) bool {
 		return r.Settled
 	case *Status:
 		return r.Peer != lanternway.PeerKey{}
-	case *Block:
-		return r.Peer != lanternway.PeerKey{}
+	case *Blocks:
+		return r.Blocks != nil
 	case *Blocked:
+		return r.Peers != nil
+	case *Forgotten:
+		return r.Peer != lanternway.PeerKey{}
+	case *Followed:
+		return r.Lists != nil
+	case *FollowedList:
+		return r.Label != ""
+	case *Members:
+		return r.Members != nil
+	case *Joined:
+		return r.Network != ""
+	case *Missing:
 		return r.Peers != nil
 	case *Pointer:
 		return len(r.Signed) > 0

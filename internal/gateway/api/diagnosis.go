@@ -55,6 +55,9 @@ type patient struct {
 	private  bool
 	refusals []refusal.Tally
 	failures lanternway.Failures
+	// lookups is why a test lookup has not settled, and awaited counts the missing members that the node then waits for.
+	lookups error
+	awaited int
 }
 
 // cutOff reports whether a node that has joined has nobody left to talk to. Its role is then only what it last was.
@@ -73,11 +76,16 @@ func (p patient) members() int {
 // checks each look for one thing, and return nil if they do not find it. The
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{
-	standing, objections, badDisk, badClock, unintroduced, mostlySilent, tooFewPeers, storeLost, outdated, failed,
-	storeFull, overloaded, attacked, crowded, lapsed, unsaved, unsent, capped, otherVersion,
+	standing, viaGateways,
+	objections, badDisk, badClock, twin, unintroduced, mostlySilent, tooFewPeers, storeLost, outdated, failed,
+	storeFull, overloaded, attacked, crowded, copied, backupEnded, lapsed, unsaved, unsent, capped, otherVersion,
 }
 
+// diagnose is the one judge of a node's health. Its first finding is the headline, and is good only if lookups work.
 func diagnose(p patient) (findings []Finding) {
+	if f := lookupsFail(p); f != nil && standing(p).Level != levelProblem {
+		findings = append(findings, *f)
+	}
 	for _, check := range checks {
 		if f := check(p); f != nil {
 			findings = append(findings, *f)
@@ -101,7 +109,7 @@ func standing(p patient) *Finding {
 		}
 	}
 	level := levelGood
-	if mostlySilent(p) != nil {
+	if mostlySilent(p) != nil || p.lookups != nil {
 		level = levelNote
 	}
 	return &Finding{
@@ -121,7 +129,7 @@ func notJoined(p patient) *Finding {
 	}
 	f := &Finding{
 		"no-peers", levelProblem, "Not connected", "No peer answers, so this node can neither publish nor look anything up. It keeps trying.",
-		"Check that this machine is online and that its firewall lets UDP out. If so, ask a member for a new link.",
+		"Check that this machine is online and that its firewall lets UDP out. If so, ask a member for a new link, and run \"lanternway join LINK\".",
 	}
 	if p.Uptime < listing && p.Contacts > 0 && p.Received.Packets > 0 {
 		f.Code, f.Level, f.Title = "joining", levelNote, "Joining"
@@ -169,22 +177,33 @@ func unintroduced(p patient) *Finding {
 }
 
 func unheard(p patient) *Finding {
+	if p.Moved && p.Role != lanternway.Client && !p.KnowsOthers {
+		return &Finding{
+			"no-peers", levelProblem, "Not connected: this node's address has changed",
+			"The others know only the old one, and their routers drop this node's calls, so they can find and publish nothing.",
+			`Send them what "lanternway invite" prints now, and have each run "lanternway join LINK". Or have one of them open its port.`,
+		}
+	}
 	if p.BootstrapPeers == 0 && !p.KnowsOthers && p.Role != lanternway.Client {
 		return &Finding{
 			"no-peers", levelWarning, "Nobody else is here",
 			"Other peers have reached this node before, but none is heard from now. Either they are all off, or this machine is offline.",
-			fmt.Sprintf("If a member's node is running, check that this machine is online and that UDP port %d still leads to it.", p.listen.Port()),
+			fmt.Sprintf("If a member's node is running, check that this machine is online and that UDP port %d still leads to it. "+
+				"If its address has changed, the others need a new link.", p.listen.Port()),
 		}
 	}
 	return &Finding{
 		"no-peers", levelProblem, "Not connected", "The members that this node knows have stopped answering, so it can find nothing of theirs, and they nothing new of its own. It keeps trying.",
-		"Check that this machine is online. If so, the community's reachable nodes may all be off: ask whoever runs one.",
+		"Check that this machine is online. If so, the community's reachable nodes may be off or have moved: ask whoever runs one " +
+			`for a new link, and run "lanternway join LINK".`,
 	}
 }
 
 func unreachable(p patient) *Finding {
 	works := "Publishing and lookups work."
-	if p.members() < record.Quorum {
+	if p.lookups != nil {
+		works = "Some members answer."
+	} else if p.members() < record.Quorum {
 		works = "Lookups work."
 	}
 	if p.Uptime < settling {
@@ -239,13 +258,15 @@ func storeLost(p patient) *Finding {
 	if !p.StoreLost {
 		return nil
 	}
+	step := `run "lanternway forget --anew", which starts the community anew.`
+	if p.awaited > 0 {
+		step = `run "lanternway forget PEERKEY" for each member that "lanternway forget" lists.`
+	}
 	return &Finding{
 		"store-lost", levelWarning, "This node may lack its community's records",
-		"It has started with an identity from before and no store, or elsewhere with one from when it was alone, " +
-			"and has found no member who has its records. " +
-			"So lookups of keys that it has nothing for time out.",
-		"Restore its whole data folder, or bring back a member that others can reach. This also ends once there are 8 members. " +
-			"If no other node ever held records, move identity.toml out of the data folder, start again, and hand out a new link.",
+		"It has replaced the only member, or has started without its store or on a copy from when it was alone, or has joined only such nodes. " +
+			"It has found no member who has the earlier records, so lookups of keys that it has nothing for time out.",
+		"Restore a recent data folder, or bring back an earlier member that others can reach. If there is none, " + step,
 	}
 }
 
@@ -366,7 +387,7 @@ func crowded(p patient) *Finding {
 }
 
 func lapsed(p patient) *Finding {
-	if p.Lapsed == 0 || p.Role == lanternway.Joining || p.cutOff() {
+	if p.Lapsed <= p.Waiting || p.Role == lanternway.Joining || p.cutOff() {
 		return nil
 	}
 	return &Finding{

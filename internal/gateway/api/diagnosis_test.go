@@ -27,6 +27,11 @@ func TestDiagnosis(t *testing.T) {
 	objected := func(role lanternway.Role, o lanternway.Objections) func(*patient) {
 		return func(p *patient) { p.Role, p.Objections = role, o }
 	}
+	unsettled := func(reason lanternway.Reason, awaited int) func(*patient) {
+		return func(p *patient) {
+			p.lookups, p.awaited = &lanternway.UnsettledError{Reason: reason, Err: lanternway.ErrTimedOut}, awaited
+		}
+	}
 	for _, tt := range []struct {
 		codes, says string
 		ail         func(*patient)
@@ -58,6 +63,29 @@ func TestDiagnosis(t *testing.T) {
 		{"no-peers objection", "lets UDP out", objected(lanternway.Joining, lanternway.Objections{Asked: 4, Newer: 2})},
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 1, Newer: 1})},
 		{"serving", "", objected(lanternway.Serving, lanternway.Objections{Asked: 2, Network: 2})},
+		{"lookups-fail serving", "no answer for some seconds", func(p *patient) { p.lookups = lanternway.ErrTimedOut }},
+		{"lookups-fail serving", "may be split", unsettled("network_split", 0)},
+		{"lookups-fail serving", "lanternway join LINK", unsettled("no_peers", 0)},
+		{"lookups-fail serving", "start the community anew", unsettled("holders_lost", 0)},
+		{"lookups-fail serving", "lanternway forget PEERKEY", unsettled("holders_catching_up", 1)},
+		{"lookups-fail serving", "their operators", unsettled("holders_catching_up", 0)},
+		{"lookups-fail serving store-lost", `forget --anew", which starts the community anew.} {serving`, func(p *patient) {
+			p.StoreLost, p.lookups = true, lanternway.ErrTimedOut
+		}},
+		{"lookups-fail serving store-lost", "for each that is gone for good.} {serving", func(p *patient) {
+			unsettled("holders_lost", 1)(p)
+			p.StoreLost = true
+		}},
+		{"lookups-fail unreachable", "reachable Some members answer.", func(p *patient) {
+			p.Role, p.lookups = lanternway.Client, lanternway.ErrTimedOut
+		}},
+		{"no-peers", "lanternway join", func(p *patient) { p.Unheard, p.lookups = time.Minute, lanternway.ErrTimedOut }},
+		{"no-peers", "address has changed", func(p *patient) { p.Unheard, p.Moved, p.BootstrapPeers = time.Minute, true, 0 }},
+		{"serving", "", func(p *patient) { p.Moved = true }},
+		{"lookups-fail serving", "lanternway forget PEERKEY", func(p *patient) {
+			unsettled("no_peers", 1)(p)
+			p.BehindRouters = 1
+		}},
 		{"serving outdated", "keeps its key", func(p *patient) { p.Outdated = true }},
 		{"serving store-lost", "time out", func(p *patient) { p.StoreLost = true }},
 		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
@@ -81,6 +109,11 @@ func TestDiagnosis(t *testing.T) {
 		}},
 		{"serving", "", func(p *patient) { p.Unsaved = 8 }},
 		{"serving lapsed", "3 of this node's 100", func(p *patient) { p.Unsaved, p.Lapsed = 3, 3 }},
+		{"serving copied-folder", "3 of its records and pointers", func(p *patient) { p.Unsaved, p.Lapsed, p.Waiting = 3, 3, 3 }},
+		{"serving backup-outdated", "renewing 2 of its", func(p *patient) { p.Missing = 2 }},
+		{"serving identity-in-use", "A node at 192.0.2.7", func(p *patient) {
+			p.TwinSeen, p.TwinAddress = time.Unix(1, 0), netip.MustParseAddr("192.0.2.7")
+		}},
 		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
 		{"serving failed", "12 have no room", func(p *patient) {
 			p.Unsaved, p.failures = 1, lanternway.Failures{Count: 1, Err: errors.New("12 have no room")}
@@ -106,6 +139,9 @@ func TestDiagnosis(t *testing.T) {
 			t.Errorf("got %v, want %s saying %q", findings, tt.codes, tt.says)
 		}
 		for _, f := range findings {
+			if p.lookups != nil && (f.Level == levelGood || failing(findings) == nil) {
+				t.Errorf("lookups fail, and %v passes for healthy", findings)
+			}
 			if f.Fix == "" && (f.Level == levelWarning || f.Level == levelProblem) {
 				t.Errorf("%s has no fix", f.Code)
 			}

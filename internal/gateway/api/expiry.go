@@ -2,21 +2,51 @@ package api
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
-var errExpired = fmt.Errorf("%w: the records expired before they could be delivered, and may have been renewed", lanternway.ErrTimedOut)
+var errExpired = &lanternway.UnsettledError{
+	Reason: lanternway.Reason(lookup.JustExpired.String()),
+	Err:    fmt.Errorf("%w: the records expired before they could be delivered, and may have been renewed", lanternway.ErrTimedOut),
+}
+
+// liveAt returns records without those that have expired, and reuses the slice.
+func liveAt(now time.Time, records []Record) []Record {
+	return slices.DeleteFunc(records, func(r Record) bool { return !r.Expires.After(now) })
+}
+
+// unsettled returns the problem of a lookup, as it stands when nothing is left to do but write.
+func (h *handlers) unsettled(report Report, err error) *Problem {
+	p := report.problem(err)
+	if len(p.Unconfirmed) > 0 {
+		p.Unconfirmed = liveAt(h.node.Now(), p.Unconfirmed)
+	}
+	return p
+}
+
+// dropExpiredFrom takes the error of a call that has just ended.
+func (c *Client) dropExpiredFrom(err error) {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		p.Unconfirmed = liveAt(c.now(), p.Unconfirmed)
+	}
+}
 
 // dropExpired reports whether it has left out any record. If that leaves nothing, it fails.
 func (a *Answer) dropExpired(now time.Time) (dropped bool, err error) {
 	n := len(a.Records)
-	a.Records = slices.DeleteFunc(a.Records, func(r Record) bool { return !r.Expires.After(now) })
+	a.Records = liveAt(now, a.Records)
 	dropped = len(a.Records) < n
 	if dropped && len(a.Records) == 0 && a.Next == "" {
 		return true, errExpired
@@ -24,11 +54,30 @@ func (a *Answer) dropExpired(now time.Time) (dropped bool, err error) {
 	return dropped, nil
 }
 
+// sendLine is sendLive for a line of a list. A record that has expired may have been renewed, so the others are then
+// unconfirmed.
+func sendLine(w io.Writer, l Lookup, now func() time.Time) {
+	for {
+		body, _ := json.Marshal(l)
+		shown := slices.Concat(l.Records, l.Unconfirmed)
+		live := liveAt(now(), shown)
+		if len(live) == len(shown) {
+			_, _ = w.Write(append(body, '\n')) // If the caller has gone, there is nobody to tell.
+			return
+		}
+		if l.Status == http.StatusOK {
+			l.settle(Answer{}, errExpired)
+		}
+		l.Unconfirmed = live[:min(len(live), wire.MaxLimit)]
+	}
+}
+
 // timeHeader has the time by the node's clock at which it took up a lookup. Records expire by that clock, and the
 // caller's may be wrong, as it is wherever the node needs a clock offset.
 const timeHeader = "Lanternway-Time"
 
 func (h *handlers) tellTime(w http.ResponseWriter) {
+	w.Header().Set(NetworkHeader, h.network())
 	w.Header().Set(timeHeader, h.node.Now().UTC().Format(time.RFC3339Nano))
 }
 
@@ -48,14 +97,15 @@ func (c *Client) now() time.Time { return time.Now().Add(time.Duration(c.nodeAhe
 
 // refresh is for a line that may have waited long in a socket, behind a slow reader. If a record has expired meanwhile,
 // its owner may have renewed it, so the others must not pass for all.
-func (c *Client) refresh(ctx context.Context, l *Lookup, q Query) {
+func (c *Client) refresh(ctx context.Context, l *Lookup, q Query, keys []record.Key) {
+	l.Unconfirmed = liveAt(c.now(), l.Unconfirmed)
 	answer := Answer{Records: l.Records, Next: l.Next}
 	dropped, err := answer.dropExpired(c.now())
 	if !dropped {
 		return
 	}
 	if err == nil {
-		answer, err = c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)))
+		answer, err = c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)), keys)
 	}
-	l.settle(answer.Records, answer.Next, err)
+	l.settle(answer, err)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
@@ -23,6 +24,7 @@ const maxBody = 512 << 10
 
 type handlers struct {
 	node               *lanternway.Node
+	network            func() string
 	publisher          Publisher
 	lookups, publishes calls
 	// refusals are this API's own, and logs has those of every gateway.
@@ -133,7 +135,16 @@ func (h *handlers) progress(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handlers) progressOf(batch Batch) Progress {
 	known, queued := h.node.Progress(batch.Keys)
-	return Progress{each(known, publicationFrom), queued, h.pace.secondsLeft(h.node.Summary())}
+	publications, leases := each(known, publicationFrom), lease.Of(h.node)
+	for i, p := range publications {
+		if !p.Announced {
+			continue
+		}
+		for _, client := range leases.On(p.Key, lease.Tracker) {
+			publications[i].ClientPorts = append(publications[i].ClientPorts, client.At.Port())
+		}
+	}
+	return Progress{publications, queued, h.pace.secondsLeft(h.node.Summary())}
 }
 
 func (h *handlers) find(w http.ResponseWriter, r *http.Request) error {
@@ -189,16 +200,16 @@ func (h *handlers) lookUp(w http.ResponseWriter, r *http.Request, find func(lant
 	answer, err := find(q)
 	h.lookups.count(time.Since(began), answer.Attacked, err)
 
-	report := Report{Traffic(answer.Cost), answer.Attacked, each(answer.Steps, stepFrom)}
+	report := reportFrom(answer)
 	if err == nil {
-		err = sendLive(w, Answer{each(answer.Records, recordFrom), answer.Next, true, report}, h.node.Now)
+		err = sendLive(w, answerFrom(answer), h.node.Now)
 	}
 	switch {
 	case err == nil:
 	case streaming:
-		send(w, report.problem(err)) // The status line has gone, so the last line has to tell.
+		send(w, h.unsettled(report, err)) // The status line has gone, so the last line has to tell.
 	default:
-		return report.problem(err)
+		return h.unsettled(report, err)
 	}
 	return nil
 }
@@ -252,7 +263,14 @@ func readQuery(r *http.Request) (q lanternway.Query, early bool, err error) {
 	if q.Limit, err = readLimit(r); err != nil {
 		return q, false, err
 	}
-	for name, flag := range map[string]*bool{"early": &early, "explain": &q.Explain, "online": &q.Online} {
+	if s := values.Get("enough"); s != "" {
+		q.Enough, err = strconv.Atoi(s)
+		if err != nil || q.Enough < 0 {
+			return q, false, invalid("enough must be a number of providers, or 0 for all")
+		}
+	}
+	flags := map[string]*bool{"early": &early, "explain": &q.Explain, "passive": &q.Passive, "online": &q.Online}
+	for name, flag := range flags {
 		if s := values.Get(name); s != "" {
 			if *flag, err = strconv.ParseBool(s); err != nil {
 				return q, false, invalid("%s must be true or false", name)

@@ -1,13 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 )
 
-// healthPath is for supervisors, who want an answer at once and may have no token.
+// healthPath is for supervisors, who may have no token.
 const healthPath = "/healthz"
 
 var errUnhealthy = errors.New("the node is not doing its job")
@@ -20,14 +21,16 @@ type Health struct {
 
 // Health fails with a [*Problem] unless the node is doing its job.
 func (c *Client) Health(ctx context.Context) (Health, error) {
-	return call[Health](ctx, c, request{method: http.MethodGet, path: healthPath})
+	return callOnce[Health](ctx, c, request{method: http.MethodGet, path: healthPath})
 }
 
-// health gives only a finding's code, since its words may name addresses and paths.
-func (h *handlers) health(w http.ResponseWriter, _ *http.Request) error {
-	findings := diagnose(h.patient(h.node.Status()))
+// health leaves out a finding's Detail, since that may name addresses and paths.
+func (h *handlers) health(w http.ResponseWriter, r *http.Request) error {
+	findings := diagnose(h.patient(r))
 	if f := failing(findings); f != nil {
-		return fmt.Errorf("%w: %s", errUnhealthy, f.Code)
+		p := ProblemOf(fmt.Errorf("%w: %s", errUnhealthy, f.Code))
+		p.Hint = f.Title + ". " + cmp.Or(f.Fix, "Wait.")
+		return p
 	}
 	send(w, Health{findings[0].Code})
 	return nil

@@ -15,6 +15,8 @@ type Invitation struct {
 	Link string `json:"link"`
 	// Peers are those that have just answered or, if none has, those that the node was given, as KEY@host:port.
 	Peers []string `json:"peers"`
+	// Warnings say why the link may stop working.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Invite returns an invitation to the node's network. host is as for [lanternway.Node.Invite].
@@ -29,7 +31,7 @@ func (h *handlers) invite(w http.ResponseWriter, r *http.Request) error {
 	}
 	link, err := network.Link()
 	if err == nil {
-		send(w, Invitation{link, each(network.Peers, lanternway.Contact.String)})
+		send(w, Invitation{link, each(network.Peers, lanternway.Contact.String), dependsOnOneAddress(network)})
 	}
 	return err
 }

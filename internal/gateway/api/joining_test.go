@@ -12,6 +12,8 @@ import (
 
 func TestAnInvitationNamesOnlyPeersThatAreUp(t *testing.T) {
 	testnet, clients := startNetwork(t, 10)
+	eventually(t, "lookups work", func() bool { return testnet.Nodes[9].CheckLookups(t.Context()) == nil })
+	checkDocument(t, "Health", ask(t, clients[9], "GET /healthz", "").is(t, 200).body)
 	// The founder is among those that go, so a newcomer depends on the link's peers.
 	var up []string
 	for i, n := range testnet.Nodes {
@@ -38,7 +40,6 @@ func TestAnInvitationNamesOnlyPeersThatAreUp(t *testing.T) {
 	}
 	defer newcomer.Close()
 	eventually(t, "the newcomer has joined", func() bool { return newcomer.Status().Role != lanternway.Joining })
-	checkDocument(t, "Health", ask(t, clients[9], "GET /healthz", "").is(t, 200).body)
 }
 
 func TestHealthNeedsNoToken(t *testing.T) {

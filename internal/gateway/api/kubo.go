@@ -18,6 +18,9 @@ type Kubo struct {
 	API     netip.AddrPort `json:"api"`
 	Relays  []string       `json:"relays,omitempty"`
 	IsRelay bool           `json:"is_relay,omitempty"`
+
+	Secret      string `json:"secret,omitempty"`
+	ListFolders bool   `json:"list_folders,omitempty"`
 }
 
 // KuboSettings are for the caller to give to "ipfs config --json".
@@ -43,7 +46,9 @@ func KuboOf(router *ipfs.Router) http.Handler {
 		if err := readBody(w, r, &k, `{"id": "12D3KooW...", "api": "127.0.0.1:5001"}`); err != nil {
 			return err
 		}
-		settings, err := router.AttachKubo(r.Context(), ipfs.Kubo{ID: k.ID, API: k.API, Relays: k.Relays, IsRelay: k.IsRelay})
+		settings, err := router.AttachKubo(r.Context(), ipfs.Kubo{
+			ID: k.ID, API: k.API, Relays: k.Relays, IsRelay: k.IsRelay, Secret: k.Secret, ListFolders: k.ListFolders,
+		})
 		if err == nil {
 			send(w, KuboSettings{settings})
 		}

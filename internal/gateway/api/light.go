@@ -22,6 +22,9 @@ func lookupRoutes(client *lanternway.LightClient) *http.ServeMux {
 	} {
 		lookups.Handle(pattern, all)
 	}
+	lookups.HandleFunc("GET "+whereaboutsPath, func(w http.ResponseWriter, _ *http.Request) {
+		send(w, whereaboutsOf(client.Node()))
+	})
 	return lookups
 }
 

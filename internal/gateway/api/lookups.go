@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 )
 
 const (
@@ -68,6 +69,9 @@ type Lookup struct {
 	Next    string   `json:"next"`
 	// Detail says why it could not.
 	Detail string `json:"detail,omitempty"`
+	// Reason and Unconfirmed are as in a Problem, or with status 200 the first is as in an Answer.
+	Reason      lanternway.Reason `json:"reason,omitempty"`
+	Unconfirmed []Record          `json:"unconfirmed,omitzero"`
 	// SecondsLeft estimates how long the rest of the list will take. It is 0 at first.
 	SecondsLeft int `json:"seconds_left,omitempty"`
 	Report
@@ -98,7 +102,7 @@ func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
 		line := lookupFrom(texts[l.Index], l)
 		done++
 		line.SecondsLeft = secondsFor(len(list)-done, float64(done), time.Since(began).Seconds())
-		send(w, line)
+		sendLine(w, line, h.node.Now)
 		_ = out.Flush()
 	}
 	return nil
@@ -130,21 +134,25 @@ func readLookups(w http.ResponseWriter, r *http.Request) (texts []string, list [
 }
 
 func lookupFrom(key string, l lanternway.Lookup) Lookup {
-	line := Lookup{Key: key, Index: l.Index, Report: Report{Traffic(l.Cost), l.Attacked, each(l.Steps, stepFrom)}}
-	line.settle(each(l.Records, recordFrom), l.Next, l.Err)
+	line := Lookup{Key: key, Index: l.Index, Report: reportFrom(l.Answer)}
+	line.settle(answerFrom(l.Answer), l.Err)
 	return line
 }
 
 // settle gives l the outcome of its lookup.
-func (l *Lookup) settle(records []Record, next string, err error) {
-	l.Status, l.Records, l.Next = http.StatusOK, []Record{}, ""
+func (l *Lookup) settle(a Answer, err error) {
+	l.Status, l.Records, l.Next, l.Reason = http.StatusOK, []Record{}, "", ""
 	switch {
 	case err == nil:
-		l.Records, l.Next = records, next
+		l.Records, l.Next, l.Reason = a.Records, a.Next, a.Reason
 	case errors.Is(err, lanternway.ErrNotFound):
 		l.Status = http.StatusNotFound
 	default:
-		l.Status, l.Detail = http.StatusGatewayTimeout, err.Error()
+		p := ProblemOf(err)
+		l.Status, l.Detail, l.Reason, l.Unconfirmed = http.StatusGatewayTimeout, err.Error(), p.Reason, p.Unconfirmed
+		if l.Reason == "" && !errors.Is(err, lanternway.ErrInvalid) {
+			l.Reason = lanternway.Reason(lookup.Overloaded.String()) // The node could not do it, as when its disk stalls.
+		}
 	}
 }
 
@@ -172,7 +180,13 @@ func (c *Client) FindAll(ctx context.Context, keys []string, q Query, settled fu
 				return errors.New("some other program answers")
 			}
 			silence.Stop()
-			c.refresh(ctx, &l, q)
+			content, _ := lanternway.ParseContent(keys[l.Index]) // No record is for a text that is no key.
+			under := recordKeys(content.Keys...)
+			if err := cmp.Or(c.verify(ctx, under, l.Records, nil), c.verify(ctx, under, l.Unconfirmed, nil)); err != nil {
+				return err
+			}
+			l.Key = keys[l.Index]
+			c.refresh(ctx, &l, q, under)
 			settled(l)
 			silence.Reset(lineWait)
 		}

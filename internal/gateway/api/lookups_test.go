@@ -80,3 +80,26 @@ func TestAClientAsksAgainForAnOwnerWhoseRecordHasExpiredOnItsWay(t *testing.T) {
 		t.Errorf("a lookup gives %d records, %v", len(a.Records), err)
 	}
 }
+
+// The node has stood still between the last check of its lookup and the write.
+func TestALineOfAListLacksARecordThatExpiredWhileItWasPrepared(t *testing.T) {
+	now := time.Now()
+	live, expired := Record{Seq: 1, Expires: now.Add(time.Hour)}, Record{Seq: 2, Expires: now}
+	for _, l := range []Lookup{
+		{Status: 200, Records: []Record{expired, live}},
+		{Status: 504, Reason: "holders_silent", Unconfirmed: []Record{expired, live}},
+	} {
+		w := httptest.NewRecorder()
+		sendLine(w, l, func() time.Time { return now })
+		got := decode[Lookup](t, w.Body.String())
+		if got.Status != 504 || got.Reason == "" || len(got.Records) > 0 || len(got.Unconfirmed) != 1 || got.Unconfirmed[0].Seq != 1 {
+			t.Errorf("it sent %s", w.Body)
+		}
+	}
+}
+
+func TestALineOfAListHasAReasonThoughTheNodesDiskHasFailed(t *testing.T) {
+	if l := lookupFrom("key", lanternway.Lookup{Err: errors.New("the disk has stalled")}); l.Reason != "overloaded" {
+		t.Errorf("the line is %+v", l)
+	}
+}

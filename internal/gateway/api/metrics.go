@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,10 +17,10 @@ import (
 
 // metrics writes Prometheus text by hand, since nearly all of it is one
 // snapshot of the node and a registry would only copy that.
-func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
+func (h *handlers) metrics(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	s := h.node.Status()
-	p := h.patient(s)
+	p := h.patient(r)
+	s := p.Status
 
 	roles := map[string]uint64{}
 	for _, role := range []lanternway.Role{lanternway.Joining, lanternway.Client, lanternway.CatchingUp, lanternway.Serving} {
@@ -54,7 +55,10 @@ func (h *handlers) metrics(w http.ResponseWriter, _ *http.Request) error {
 	single(w, "unsent_packets_total", "Datagrams that the system would not take.", s.Unsent)
 	single(w, "puzzle_checks_total", "Identities whose work was checked.", s.PuzzleChecks)
 	single(w, "signature_checks_total", "Signatures checked.", s.SignatureChecks)
-	h.lookups.snapshot().write(w, "lookups_total", "lookup_seconds")
+	lookups := h.lookups.snapshot()
+	lookups.write(w, "lookups_total", "lookup_seconds")
+	labelled(w, "unsettled_lookups_total", "Lookups through the API that timed out.", "reason", lookups.reasons)
+	single(w, "unconfirmed_lookups_total", "Those of them that had unconfirmed records.", lookups.unconfirmed)
 	h.publishes.snapshot().write(w, "publishes_total", "publish_seconds")
 	return nil
 }
@@ -86,6 +90,9 @@ type totals struct {
 	count    uint64
 	attacked uint64
 	seconds  float64
+	// reasons counts the lookups that were not settled, and unconfirmed those of them that had records.
+	reasons     map[string]uint64
+	unconfirmed uint64
 }
 
 func (c *calls) count(took time.Duration, attacked bool, err error) {
@@ -100,7 +107,11 @@ func (c *calls) count(took time.Duration, attacked bool, err error) {
 	defer c.mu.Unlock()
 	t := &c.totals
 	if t.outcomes == nil {
-		t.outcomes = map[string]uint64{}
+		t.outcomes, t.reasons = map[string]uint64{}, map[string]uint64{}
+	}
+	if e, ok := errors.AsType[*lanternway.UnsettledError](err); ok {
+		t.reasons[string(e.Reason)]++
+		t.unconfirmed += oneIf(len(e.Unconfirmed) > 0)
 	}
 	t.outcomes[outcome]++
 	t.count++
@@ -115,7 +126,7 @@ func (c *calls) snapshot() totals {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.totals
-	t.outcomes = maps.Clone(t.outcomes)
+	t.outcomes, t.reasons = maps.Clone(t.outcomes), maps.Clone(t.reasons)
 	return t
 }
 

@@ -63,6 +63,7 @@ func (c *Client) WithdrawPointer(ctx context.Context, label string) (Pointer, er
 // FindPointer returns an owner's pointer.
 func (c *Client) FindPointer(ctx context.Context, owner lanternway.PeerKey, label string) (Pointer, error) {
 	p, err := call[Pointer](ctx, c, request{method: http.MethodGet, path: pointerAt(owner.String() + "/" + label)})
+	err = c.verifyPointer(ctx, owner, label, &p, err)
 	if err == nil {
 		err = c.dropIfExpired(&p)
 	}
@@ -150,15 +151,31 @@ func (h *handlers) findPointer(w http.ResponseWriter, r *http.Request) error {
 	answer, err := h.node.FindPointer(r.Context(), owner, label, lanternway.Query{})
 	h.lookups.count(time.Since(began), answer.Attacked, err)
 
-	report := Report{Cost: Traffic(answer.Cost), Attacked: answer.Attacked}
+	p, problem := h.pointerIn(label, answer, err)
+	if problem != nil {
+		return problem
+	}
+	send(w, p)
+	return nil
+}
+
+// pointerIn returns the outcome of a pointer's lookup. A watch has an empty answer while there is no value.
+func (h *handlers) pointerIn(label string, a lanternway.Answer, err error) (Pointer, *Problem) {
 	switch {
 	case err != nil:
-		return report.problem(err)
-	case len(answer.Records) == 0 || !answer.Records[0].Expires.After(h.node.Now()):
-		return report.problem(errExpired)
+	case len(a.Records) == 0:
+		err = lanternway.ErrNotFound
+	case !a.Records[0].Expires.After(h.node.Now()):
+		err = errExpired
+	default:
+		return pointerFrom(label, a.Records[0], reportFrom(a)), nil
 	}
-	send(w, pointerFrom(label, answer.Records[0], report))
-	return nil
+	problem := h.unsettled(reportFrom(a), err)
+	if len(problem.Unconfirmed) > 0 {
+		shown := &problem.Unconfirmed[0] // A pointer has one owner, and its value in place of addresses.
+		shown.Value = &lanternway.Unconfirmed(err)[0].Value
+	}
+	return Pointer{}, problem
 }
 
 func (h *handlers) pointers(w http.ResponseWriter, _ *http.Request) error {

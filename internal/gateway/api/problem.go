@@ -28,6 +28,9 @@ type Problem struct {
 	Receipts []Receipt `json:"receipts,omitempty"`
 	// NotUndone is true if a call for once has failed, and may take effect all the same.
 	NotUndone bool `json:"not_undone,omitempty"`
+	// Reason and Unconfirmed are those of a [lanternway.UnsettledError].
+	Reason      lanternway.Reason `json:"reason,omitempty"`
+	Unconfirmed []Record          `json:"unconfirmed,omitzero"`
 	Report
 }
 
@@ -87,6 +90,14 @@ var kinds = []struct {
 	{ErrStarting, http.StatusServiceUnavailable, "starting", "its first start mints an identity, which can take minutes; its log says how many"},
 }
 
+// Unconfirmed returns the records of a lookup that has failed with err, which keep every promise but freshness.
+func Unconfirmed(err error) []Record {
+	if err == nil {
+		return nil
+	}
+	return ProblemOf(err).Unconfirmed
+}
+
 // ProblemOf describes any error as a Problem.
 func ProblemOf(err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
@@ -94,6 +105,9 @@ func ProblemOf(err error) *Problem {
 	}
 	p := &Problem{Detail: err.Error(), Settled: errors.Is(err, lanternway.ErrNotFound), Findable: errors.Is(err, lanternway.ErrFewHolders)}
 	p.NotUndone = errors.Is(err, lanternway.ErrNotUndone)
+	if e, ok := errors.AsType[*lanternway.UnsettledError](err); ok {
+		p.Reason, p.Unconfirmed = e.Reason, each(e.Unconfirmed, recordFrom)
+	}
 	for _, k := range kinds {
 		if errors.Is(err, k.err) {
 			if p.Type == "" {

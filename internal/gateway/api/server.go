@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -24,6 +25,8 @@ import (
 const (
 	// startWait is how long a request waits for a node that is starting.
 	startWait = 10 * time.Second
+	// announceWait is the same for a BitTorrent client, which gives up sooner.
+	announceWait = 7 * time.Second
 	// closeWait is how long Close waits for the last answers to be read.
 	closeWait = 2 * time.Second
 )
@@ -52,6 +55,8 @@ type Server struct {
 	open     chan struct{}
 	handler  http.Handler
 	interim  interim
+	// Each watch that has left the HTTP server holds watching for reading.
+	watching sync.RWMutex
 }
 
 // Listen starts a server at addr, which is host:port, and on loopback unless
@@ -109,6 +114,16 @@ func (s *Server) Close() error {
 	if s.http.Shutdown(ctx) != nil {
 		return s.http.Close()
 	}
+	ended := make(chan struct{})
+	go func() {
+		s.watching.Lock()
+		defer s.watching.Unlock()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
 	return nil
 }
 
@@ -130,6 +145,7 @@ func Routes(node *lanternway.Node) *http.ServeMux { return RoutesThrough(node, n
 // and the status shows the refusals in their logs.
 func RoutesThrough(node *lanternway.Node, p Publisher, logs ...Tallier) *http.ServeMux {
 	h := &handlers{node: node, publisher: p, refusals: refusal.NewLog("api", toldFor)}
+	h.network = sync.OnceValue(func() string { return node.Network().ID() })
 	h.logs = append(slices.Clone(logs), h.refusals)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/providers/{key...}", methods{"GET": h.find, "PUT": h.provide, "DELETE": h.withdraw})
@@ -137,14 +153,21 @@ func RoutesThrough(node *lanternway.Node, p Publisher, logs ...Tallier) *http.Se
 	mux.Handle(pointersPath, methods{"GET": h.pointers})
 	mux.Handle(pointersPath+"/{name...}", methods{"GET": h.findPointer, "PUT": h.setPointer, "DELETE": h.withdrawPointer})
 	mux.Handle(lookupsPath, methods{"POST": h.lookUpAll})
-	mux.Handle(blockedPath, methods{"GET": h.blocked})
+	mux.Handle(membersPath, methods{"GET": h.members})
+	mux.Handle(joinPath, methods{"POST": h.join})
+	mux.Handle(missingPath, methods{"GET": h.missing})
+	mux.Handle(forgottenPath+"{key...}", methods{"PUT": h.forget})
+	mux.Handle(blockedPath, methods{"GET": h.blocked, "POST": h.setAllBlocked})
 	mux.Handle(blockedPath+"/{key...}", methods{"PUT": h.setBlocked, "DELETE": h.setBlocked})
 	mux.Handle(batchPath, methods{"POST": h.entrust})
 	mux.Handle("/v1/batch/progress", methods{"POST": h.progress})
 	mux.Handle("/v1/status", methods{"GET": h.status})
+	mux.Handle(whereaboutsPath, methods{"GET": h.whereabouts})
 	mux.Handle("/v1/published", methods{"GET": h.published})
+	mux.Handle("/v1/withdrawing", methods{"GET": h.withdrawing})
 	mux.Handle("/v1/library", methods{"GET": h.library})
 	mux.Handle("/v1/names", methods{"POST": h.setNames})
+	mux.Handle(originsPath, methods{"POST": h.origins})
 	mux.Handle("/v1/keys", methods{"POST": keysOf})
 	mux.Handle("/v1/upload-cap", methods{"PUT": h.setUploadCap})
 	mux.Handle("/v1/held", methods{"GET": h.held})
@@ -173,32 +196,60 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 			s.Refusals.Note(err)
 		}
 		fail(w, r, err)
+	case r.URL.Path == "/announce":
+		s.pass(w, r, announceWait)
+	case isWatch(r) && s.watching.TryRLock():
+		door.Detach(w, r, func(w http.ResponseWriter, r *http.Request) { s.pass(w, r, startWait) }, s.watching.RUnlock)
 	default:
 		s.pass(w, r, startWait)
 	}
 }
 
+func isWatch(r *http.Request) bool {
+	if !strings.Contains(r.URL.RawQuery, "watch=") {
+		return false
+	}
+	watch, _ := asksToWatch(r) // The handler says what is wrong with it.
+	return watch
+}
+
 // pass gives a request to the node, if that has started or does so within wait.
 func (s *Server) pass(w http.ResponseWriter, r *http.Request, wait time.Duration) {
+	if !s.isOpen() && s.awaitStart(w, r, wait) {
+		return
+	}
+	if s.isOpen() {
+		s.handler.ServeHTTP(w, r)
+	} else {
+		fail(w, r, ErrStarting)
+	}
+}
+
+func (s *Server) isOpen() bool {
+	select {
+	case <-s.open:
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitStart reports whether the request has been answered meanwhile.
+func (s *Server) awaitStart(w http.ResponseWriter, r *http.Request, wait time.Duration) bool {
 	waited := time.After(wait)
 	select {
 	case <-s.open:
 	case <-waited:
 	case <-s.interim.begun:
 		if s.interim.serve(w, r) {
-			return
+			return true
 		}
 		select {
 		case <-s.open:
 		case <-waited:
 		}
 	}
-	select {
-	case <-s.open:
-		s.handler.ServeHTTP(w, r)
-	default:
-		fail(w, r, ErrStarting)
-	}
+	return false
 }
 
 // localURL returns where this machine reaches a server that listens at addr.
@@ -235,6 +286,14 @@ func describe(w http.ResponseWriter, _ *http.Request) error {
 func fail(w http.ResponseWriter, r *http.Request, err error) {
 	p := ProblemOf(err)
 	p.Instance = r.URL.Path
+	if errors.Is(err, lanternway.ErrBusy) {
+		door.Refuse(w, r, func(w http.ResponseWriter) { sendProblem(w, p) })
+	} else {
+		sendProblem(w, p)
+	}
+}
+
+func sendProblem(w http.ResponseWriter, p *Problem) {
 	w.Header().Set("Content-Type", "application/problem+json")
 	if p.Status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")

@@ -11,13 +11,14 @@ import (
 	"github.com/lanternway/lanternway/internal/version"
 )
 
-func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
-	s, network := h.node.Status(), h.node.Network()
+func (h *handlers) status(w http.ResponseWriter, r *http.Request) error {
+	p := h.patient(r)
+	s, network := p.Status, h.node.Network()
 	status := Status{
 		Peer: h.node.Key(), Version: version.String(), Network: network.Name, NetworkID: network.ID(),
-		Bootstrap: h.node.Contact().String(), BootstrapPeers: s.BootstrapPeers,
+		Bootstrap: h.node.Contact().String(), BootstrapPeers: s.BootstrapPeers, Private: network.Private,
 		Role: s.Role, Listen: udpMultiaddr(h.node.Addr()), Addresses: each(s.Addresses, udpMultiaddr),
-		Mapping: mappingFrom(s.Mapping), UploadCapBytes: s.UploadCap,
+		Interface: h.node.Interface(), Mapping: mappingFrom(s.Mapping), UploadCapBytes: s.UploadCap,
 		Contacts: s.Contacts, NetworkSize: s.NetworkSize,
 		Held: s.Held, HeldBytes: s.HeldBytes, Published: s.Published, Unsaved: s.Unsaved,
 		Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded, Overload: string(s.Overload),
@@ -32,7 +33,6 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	if s.DiskErr != nil {
 		status.DiskError = s.DiskErr.Error()
 	}
-	p := h.patient(s)
 	status.Failed, status.Refusals, status.Declined = p.failures.Count, each(p.refusals, refusalFrom), s.Declined
 	status.BehindRouters, status.PortsNeeded = s.BehindRouters, p.portsNeeded()
 	status.SecondsLeft = h.pace.secondsLeft(h.node.Summary())
@@ -41,11 +41,24 @@ func (h *handlers) status(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
-func (h *handlers) patient(s lanternway.Status) patient {
-	return patient{
+// patient tests the lookups of a node that has joined, unless the request has check=false.
+func (h *handlers) patient(r *http.Request) patient {
+	s := h.node.Status()
+	p := patient{
 		Status: s, listen: h.node.Addr(), private: h.node.Network().Private,
 		refusals: h.tallies(), failures: h.failures.of(h.node, s),
 	}
+	switch {
+	case s.Role == lanternway.Joining:
+	case r.URL.Query().Get("check") == "false" || standing(p).Level == levelProblem:
+		p.lookups = h.node.LastCheck()
+	default:
+		p.lookups = h.node.CheckLookups(r.Context())
+	}
+	if p.lookups != nil || s.StoreLost {
+		p.awaited = len(h.node.Missing())
+	}
+	return p
 }
 
 func mappingFrom(m lanternway.Mapping) *Mapping {
@@ -62,6 +75,15 @@ func (h *handlers) published(w http.ResponseWriter, r *http.Request) error {
 	limit, err := readLimit(r)
 	if err == nil {
 		first, total := h.node.PublishedSoonest(limit)
+		send(w, Published{Publications: each(first, publicationFrom), Total: total})
+	}
+	return err
+}
+
+func (h *handlers) withdrawing(w http.ResponseWriter, r *http.Request) error {
+	limit, err := readLimit(r)
+	if err == nil {
+		first, total := h.node.Withdrawing(limit)
 		send(w, Published{Publications: each(first, publicationFrom), Total: total})
 	}
 	return err

@@ -46,8 +46,11 @@ func (h *handlers) lookUpOrWatch(
 	if early {
 		return invalid("a watch has only settled pages, so early must be false")
 	}
-	return h.stream(w, r, watch(q), func(page lanternway.Answer, report Report) any {
-		answer := Answer{each(page.Records, recordFrom), page.Next, true, report}
+	return h.stream(w, r, watch(q), func(page lanternway.Answer, err error) any {
+		if err != nil {
+			return h.unsettled(reportFrom(page), err)
+		}
+		answer := answerFrom(page)
 		_, _ = answer.dropExpired(h.node.Now()) // A watch looks again once a record has expired.
 		return answer
 	})
@@ -56,20 +59,18 @@ func (h *handlers) lookUpOrWatch(
 // watchPointer has a not-found problem for a line while the pointer has no value.
 func (h *handlers) watchPointer(w http.ResponseWriter, r *http.Request, owner lanternway.PeerKey, label string) error {
 	values := h.node.WatchPointer(r.Context(), owner, label, lanternway.Query{})
-	return h.stream(w, r, values, func(page lanternway.Answer, report Report) any {
-		switch {
-		case len(page.Records) == 0:
-			return report.problem(lanternway.ErrNotFound)
-		case !page.Records[0].Expires.After(h.node.Now()):
-			return report.problem(errExpired)
+	return h.stream(w, r, values, func(page lanternway.Answer, err error) any {
+		p, problem := h.pointerIn(label, page, err)
+		if problem != nil {
+			return problem
 		}
-		return pointerFrom(label, page.Records[0], report)
+		return p
 	})
 }
 
 // stream writes a line for each page and each problem. A watch that is refused gets an ordinary response.
 func (h *handlers) stream(
-	w http.ResponseWriter, r *http.Request, all pages, line func(lanternway.Answer, Report) any,
+	w http.ResponseWriter, r *http.Request, all pages, line func(lanternway.Answer, error) any,
 ) error {
 	streaming := false
 	for page, err := range all {
@@ -78,12 +79,7 @@ func (h *handlers) stream(
 		}
 		streaming = true
 		w.Header().Set("Content-Type", "application/x-ndjson")
-		report := Report{Traffic(page.Cost), page.Attacked, each(page.Steps, stepFrom)}
-		if err != nil {
-			send(w, report.problem(err))
-		} else {
-			send(w, line(page, report))
-		}
+		send(w, line(page, err))
 		if http.NewResponseController(w).Flush() != nil || r.Method == http.MethodHead {
 			break
 		}
@@ -94,8 +90,11 @@ func (h *handlers) stream(
 // WatchContent is [lanternway.Node.WatchContent] for a Client. A node that goes away ends it with [ErrNoNode].
 func (c *Client) WatchContent(ctx context.Context, keys []lanternway.Key, q Query) iter.Seq2[Answer, error] {
 	path := q.request("/v1/providers/"+url.PathEscape(Spell(keys))).path + "&watch=true"
-	return watchAt(ctx, c, path, func(page *Answer) error {
-		_, err := page.dropExpired(c.now())
+	return watchAt(ctx, c, path, func(page *Answer, err error) error {
+		if err := c.verify(ctx, recordKeys(keys...), page.Records, err); err != nil {
+			return err
+		}
+		_, err = page.dropExpired(c.now())
 		return err
 	})
 }
@@ -103,11 +102,16 @@ func (c *Client) WatchContent(ctx context.Context, keys []lanternway.Key, q Quer
 // WatchPointer yields each new value of a pointer, and [lanternway.ErrNotFound] whenever it comes to have none.
 // It ends as WatchContent does.
 func (c *Client) WatchPointer(ctx context.Context, owner lanternway.PeerKey, label string) iter.Seq2[Pointer, error] {
-	return watchAt(ctx, c, pointerAt(owner.String()+"/"+label)+"?watch=true", c.dropIfExpired)
+	return watchAt(ctx, c, pointerAt(owner.String()+"/"+label)+"?watch=true", func(p *Pointer, err error) error {
+		if err := c.verifyPointer(ctx, owner, label, p, err); err != nil {
+			return err
+		}
+		return c.dropIfExpired(p)
+	})
 }
 
-// watchAt yields the lines of a watch. vet is given each that is no problem, as it arrives.
-func watchAt[T any](ctx context.Context, c *Client, path string, vet func(*T) error) iter.Seq2[T, error] {
+// watchAt yields the lines of a watch. vet is given each as it arrives, with its problem if it is one.
+func watchAt[T any](ctx context.Context, c *Client, path string, vet func(*T, error) error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		err := c.exchange(ctx, ctx, http.MethodGet, path, http.NoBody, func(response *http.Response) error {
 			if response.Header.Get("Content-Type") == "application/x-ndjson" {
@@ -125,7 +129,7 @@ func watchAt[T any](ctx context.Context, c *Client, path string, vet func(*T) er
 }
 
 // readPages yields the pages, the time-outs and the not-founds of a stream, and returns any other error.
-func readPages[T any](lines *json.Decoder, vet func(*T) error, yield func(T, error) bool) error {
+func readPages[T any](lines *json.Decoder, vet func(*T, error) error, yield func(T, error) bool) error {
 	for {
 		var line json.RawMessage
 		if err := lines.Decode(&line); err != nil {
@@ -138,9 +142,9 @@ func readPages[T any](lines *json.Decoder, vet func(*T) error, yield func(T, err
 		case err != nil:
 			return err
 		case problem.Type != "":
-			err = &problem
+			err = vet(&page, &problem)
 		default:
-			err = vet(&page)
+			err = vet(&page, nil)
 		}
 		if err != nil && !errors.Is(err, lanternway.ErrTimedOut) && !errors.Is(err, lanternway.ErrNotFound) {
 			return err

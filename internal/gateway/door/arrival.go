@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 // A node that has been held up finds several requests waiting, and handles them in any order. A caller
@@ -13,6 +14,7 @@ import (
 type (
 	connectionKey struct{}
 	placeKey      struct{}
+	arrivalKey    struct{}
 )
 
 type connection struct {
@@ -39,7 +41,16 @@ func Arrive(r *http.Request) *http.Request {
 	if place == 0 {
 		place = places.Add(1)
 	}
-	return r.WithContext(context.WithValue(r.Context(), placeKey{}, place))
+	ctx := context.WithValue(r.Context(), arrivalKey{}, time.Now())
+	return r.WithContext(context.WithValue(ctx, placeKey{}, place))
+}
+
+// AgeOf returns how long ago r arrived, or zero if that is not known.
+func AgeOf(r *http.Request) time.Duration {
+	if at, ok := r.Context().Value(arrivalKey{}).(time.Time); ok {
+		return time.Since(at)
+	}
+	return 0
 }
 
 // PlaceOf returns a number that is higher for a request which came later, or zero.

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
+	"time"
 )
 
 // ErrGone means that a program hung up before the node had taken up its call.
@@ -21,9 +23,26 @@ type Caller struct {
 	// Gone says that it has hung up, so that the system can no longer say.
 	Gone bool
 
+	// to is where it has connected to.
+	to netip.AddrPort
 	// shortages is their count when it called.
 	shortages uint64
+	// process is the folder of open files in which Socket has been found. A busy node may still be asking about the
+	// caller after it has answered, when that socket has gone.
+	process *atomic.Pointer[string]
+	// listed is what the system has last said in this call.
+	listed *atomic.Pointer[listing]
 }
+
+// A listing has the sockets that listened at some time, if the system has said.
+type listing struct {
+	sockets []Socket
+	known   bool
+	at      time.Time
+}
+
+// listingLasts is how long the steps of one call go by the same listing.
+const listingLasts = 100 * time.Millisecond
 
 // A Socket is one in the node's network namespace.
 type Socket struct {
@@ -39,27 +58,69 @@ type Socket struct {
 // CallerOf returns who has made r.
 func CallerOf(r *http.Request) Caller {
 	from, to := ends(r)
-	c := Caller{From: from.Addr(), shortages: shortages.Load()}
+	c := Caller{From: from.Addr(), shortages: shortages.Load(), process: new(atomic.Pointer[string])}
+	c.listed = new(atomic.Pointer[listing])
 	c.Here = to.IsValid() && isOwn(from.Addr())
 	if c.Here {
 		c.Socket = socketBetween(from, to)
 	}
+	c.to = to
 	c.Gone = c.Socket == nil && HasHungUp(r)
 	return c
 }
 
+// CallerAt returns the program that has a socket on loopback, as if it had called from there.
+func CallerAt(s Socket) Caller {
+	return Caller{From: s.At.Addr(), Here: true, Socket: &s, shortages: shortages.Load()}
+}
+
 // Owns reports whether s is a socket of c's process. If the node may not look into the process, it goes by the user.
 func (c Caller) Owns(s Socket) bool {
-	return c.Socket != nil && s.User == c.Socket.User && sameProcess(s, *c.Socket)
+	return c.Socket != nil && s.User == c.Socket.User && c.hasInProcess(s)
 }
 
 // IsOpaque reports whether the node may not look into c's process, so that c seems to own all of its user's sockets.
-func (c Caller) IsOpaque() bool { return c.Socket == nil || isOpaque(*c.Socket) }
+func (c Caller) IsOpaque() bool {
+	return c.Socket == nil || (c.folder() == "" && isOpaque(*c.Socket))
+}
+
+func (c Caller) folder() string {
+	if c.process == nil || c.process.Load() == nil {
+		return ""
+	}
+	return *c.process.Load()
+}
+
+// HasLeftUntraced reports whether c's socket has gone before its process was found. It then seems to own no port.
+func (c Caller) HasLeftUntraced() bool {
+	if c.Socket == nil || !c.to.IsValid() || c.folder() != "" {
+		return false
+	}
+	return socketBetween(c.Socket.At, c.to) == nil
+}
 
 // Listeners returns the TCP sockets that listen. There are none where the system does not say.
 func Listeners() []Socket {
 	all, _ := listeners()
 	return all
+}
+
+// Listeners is the function of that name, as of a moment since c has called. The result must not be changed.
+func (c Caller) Listeners() []Socket {
+	all, _ := c.listeners()
+	return all
+}
+
+func (c Caller) listeners() (all []Socket, known bool) {
+	if c.listed == nil {
+		return listeners()
+	}
+	if l := c.listed.Load(); l != nil && time.Since(l.at) < listingLasts {
+		return l.sockets, l.known
+	}
+	all, known = listeners()
+	c.listed.Store(&listing{all, known, time.Now()})
+	return all, known
 }
 
 // Receivers returns the Listeners, and the UDP sockets that are connected to nobody.
@@ -70,7 +131,7 @@ func Receivers() []Socket { return receivers() }
 func (c Caller) Listening(port uint16) (at netip.AddrPort, addresses []netip.Addr) {
 	all, known := []Socket(nil), false
 	if c.Socket != nil {
-		all, known = listeners()
+		all, known = c.listeners()
 	}
 	if !known {
 		return netip.AddrPortFrom(c.From, port), nil

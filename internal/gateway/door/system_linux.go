@@ -3,7 +3,6 @@ package door
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"math"
 	"net"
 	"net/netip"
@@ -76,8 +75,18 @@ func socketBetween(from, to netip.AddrPort) *Socket {
 	return nil
 }
 
+var listenerSurvey survey[listing]
+
 // listeners returns the sockets that listen, and whether the system has said.
 func listeners() (all []Socket, known bool) {
+	l := listenerSurvey.take(func() (l listing) {
+		l.sockets, l.known = dumpListeners()
+		return l
+	})
+	return slices.Clone(l.sockets), l.known
+}
+
+func dumpListeners() (all []Socket, known bool) {
 	for _, family := range []byte{unix.AF_INET6, unix.AF_INET} {
 		found, err := diagnose(diagRequest(family, 1<<unix.BPF_TCP_LISTEN), netlink.Dump)
 		all, known = append(all, found...), err == nil
@@ -143,13 +152,18 @@ var owners struct {
 
 const maxOwners = 256
 
-// sameProcess reports whether the process that has the socket caller also has listener.
-// A node that may not look into either takes it that it has.
-func sameProcess(listener, caller Socket) bool {
-	if folders := ownersOf(listener); len(folders) > 0 {
-		return slices.ContainsFunc(folders, caller.isIn)
+// hasInProcess reports whether c's process has listener. A node that may not look into either takes it that it has.
+func (c Caller) hasInProcess(listener Socket) bool {
+	folders := ownersOf(listener)
+	for _, folder := range folders {
+		if folder == c.folder() || c.Socket.isAmong(folder) {
+			if c.process != nil {
+				c.process.Store(&folder)
+			}
+			return true
+		}
 	}
-	return isOpaque(caller)
+	return len(folders) == 0 && c.IsOpaque()
 }
 
 func isOpaque(s Socket) bool { return len(s.search()) == 0 }
@@ -191,26 +205,77 @@ var descriptors = struct {
 	of recent.Map[uint32, string]
 }{of: recent.New[uint32, string](maxOwners)}
 
+// isIn reports whether a folder of open files has s.
 func (s Socket) isIn(folder string) bool {
-	want := fmt.Sprintf("socket:[%d]", s.Inode)
-	isAt := func(descriptor string) bool {
-		link, _ := os.Readlink(filepath.Join(folder, descriptor))
-		return link == want
+	return s.isWhereItWas(folder) || s.isOneOf(socketsIn(folder))
+}
+
+// folderSurveys are those of the processes that have lately called.
+var folderSurveys = struct {
+	sync.Mutex
+	of recent.Map[string, *survey[map[uint32]string]]
+}{of: recent.New[string, *survey[map[uint32]string]](maxOwners)}
+
+// isAmong is isIn for a caller's connection. Each is new, and the more of them wait, the longer it takes to find one.
+func (s Socket) isAmong(folder string) bool {
+	if s.isWhereItWas(folder) {
+		return true
 	}
+	folderSurveys.Lock()
+	its, known := folderSurveys.of.Get(folder)
+	if !known {
+		its = new(survey[map[uint32]string])
+	}
+	folderSurveys.of.Put(folder, its)
+	folderSurveys.Unlock()
+	return s.isOneOf(its.take(func() map[uint32]string { return socketsIn(folder) }))
+}
+
+func (s Socket) isWhereItWas(folder string) bool {
 	descriptors.Lock()
 	last, known := descriptors.of.Get(s.Inode)
 	descriptors.Unlock()
-	if known && isAt(last) {
-		return true
+	if !known {
+		return false
 	}
-	entries, _ := noted(os.ReadDir(folder))
-	at := slices.IndexFunc(entries, func(entry os.DirEntry) bool { return isAt(entry.Name()) })
-	if at >= 0 {
+	inode, ok := socketAt(unix.AT_FDCWD, filepath.Join(folder, last))
+	return ok && inode == s.Inode
+}
+
+func (s Socket) isOneOf(sockets map[uint32]string) bool {
+	descriptor, found := sockets[s.Inode]
+	if found {
 		descriptors.Lock()
 		defer descriptors.Unlock()
-		descriptors.of.Put(s.Inode, entries[at].Name())
+		descriptors.of.Put(s.Inode, descriptor)
 	}
-	return at >= 0
+	return found
+}
+
+// socketsIn returns the descriptors of the sockets in a folder of open files, by their inodes.
+func socketsIn(folder string) map[uint32]string {
+	dir, err := noted(os.Open(folder))
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := noted(dir.Readdirnames(0))
+	sockets, at := map[uint32]string{}, int(dir.Fd())
+	for _, name := range names {
+		if inode, ok := socketAt(at, name); ok {
+			sockets[inode] = name
+		}
+	}
+	return sockets
+}
+
+// socketAt returns the inode of the socket that a link in a folder of open files stands for, if it does.
+func socketAt(dir int, path string) (inode uint32, ok bool) {
+	var link [32]byte
+	n, _ := unix.Readlinkat(dir, path, link[:])
+	digits, isSocket := strings.CutPrefix(string(link[:max(n, 0)]), "socket:[")
+	number, err := strconv.ParseUint(strings.TrimSuffix(digits, "]"), 10, 32)
+	return uint32(number), isSocket && err == nil
 }
 
 // PortsOf returns the other TCP ports at which the process listens that does so at the given one. It returns

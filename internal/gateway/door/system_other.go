@@ -18,7 +18,7 @@ func isClosed(net.Conn) bool { return false }
 
 func receivers() []Socket { return nil }
 
-func sameProcess(_, _ Socket) bool { return true }
+func (Caller) hasInProcess(Socket) bool { return true }
 
 func isOpaque(Socket) bool { return true }
 

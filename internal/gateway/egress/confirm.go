@@ -10,264 +10,246 @@ import (
 	"strings"
 
 	"github.com/lanternway/lanternway"
-	"github.com/lanternway/lanternway/internal/gateway/refusal"
+	"github.com/lanternway/lanternway/internal/host/routes"
 )
 
-// Any stands for every address in a confirmation. It is for a user without a VPN whose address changes often.
+// Any stands for every address in a confirmation, for as long as the node stays on the same side of every tunnel.
 const Any = "any"
 
-// A confirmation is the user's word that a program may be published at some addresses. It answers only one doubt
-// that the user was shown, and a program needs one for each, so it does not follow the program into a VPN.
+// A confirmation is the user's word that a program may be published at some addresses. It answers the doubts about the
+// machine, and one about the program that the user was shown.
 type confirmation struct {
 	Program string `json:"program"`
 	Peer    string `json:"peer,omitempty"`
-	// Port is set where the name is not enough to know the program by. Beside has the ports of the namesakes that
-	// were running in a VPN when the user spoke, and so were not meant.
-	Port   uint16   `json:"port,omitempty"`
-	Beside []uint16 `json:"beside,omitempty"`
-	Doubt  doubt    `json:"doubt"`
-	// Prefixes has IPv6 addresses by their /64, since a machine changes the rest by itself.
-	Prefixes []netip.Prefix `json:"prefixes"`
+	// Port is set where the name is not enough to know the program by.
+	Port uint16 `json:"port,omitempty"`
+	// Source is set if it is only for the leases that one source had before an upgrade.
+	Source   string         `json:"source,omitempty"`
+	Doubt    doubt          `json:"doubt,omitzero"`
+	Prefixes []netip.Prefix `json:"prefixes,omitempty"`
+	Any      bool           `json:"any,omitempty"`
+	// Tunnel is the one that the node was in, if any. Beside has the carriers that have been there ever since.
+	Tunnel string           `json:"tunnel,omitempty"`
+	Beside []routes.Carrier `json:"carriers,omitempty"`
 }
 
 // isFor goes by the peer ID where there is one, since the name of a program elsewhere has an IP that changes hands.
 func (c confirmation) isFor(s source) bool {
-	if s.Peer != "" {
+	if c.Peer != "" && s.Peer != "" {
 		return c.Peer == s.Peer
 	}
-	return c.Program == s.Program && (c.Port == 0 || c.Port == s.Port)
+	isSamePort := c.Port == s.Port || (c.Port == 0 && c.Peer == "")
+	return c.Program == s.Program && isSamePort
 }
 
-// A Program is one that has leases, and what becomes of them.
-type Program struct {
-	Name     string   `json:"name"`
-	Standing Standing `json:"standing"`
-	Keys     int      `json:"keys"`
-	// Confirmed says that it is published on the user's word.
-	Confirmed bool `json:"confirmed"`
-	// Code and Reason say why it is withheld, and Fix what to do.
-	Code   string `json:"code,omitempty"`
-	Reason string `json:"reason,omitempty"`
-	Fix    string `json:"fix,omitempty"`
+func (c confirmation) answers(id string, from source, d doubt, v view) bool {
+	isMeant := c.Source == "" && c.isFor(from) && (d.isOfMachine() || d == c.Doubt)
+	isKept := c.Source == id && (d.isOfMachine() || d.Kind == unseen)
+	switch {
+	case !isMeant && !isKept, c.Tunnel != "" && v.tunnel() == "":
+		return false
+	case c.Any && (c.Tunnel == "" || v.isSealedIn(c.Tunnel)):
+		return true
+	}
+	return v.isWithin(c.Prefixes)
 }
 
-// Programs returns those that have leases, by name. One may appear twice, if only some of its leases are withheld.
-func (r *Rule) Programs() []Program {
+// follow reports whether c outlasts a change of the machine. One outside a tunnel ends with the next new carrier, since
+// its program may be in that. And when a carrier goes, the node may have been in it unseen, so Any ends.
+func (c *confirmation) follow(v view) bool {
+	if c.Source != "" && c.Prefixes == nil {
+		c.Prefixes = prefixesOf(v.addresses())
+	}
+	if !c.mayBeOutside() {
+		return true
+	}
+	now := c.others(v.carriers())
+	isNew := slices.ContainsFunc(now, func(its routes.Carrier) bool { return !slices.Contains(c.Beside, its) })
+	c.Any, c.Beside = c.Any && len(now) == len(c.Beside), now
+	return !isNew
+}
+
+// mayBeOutside reports whether c may be for the home's address.
+func (c confirmation) mayBeOutside() bool { return c.Tunnel == "" || routes.MayBeLine(c.Tunnel) }
+
+// others leaves out the tunnel that c was given in.
+func (c confirmation) others(all []routes.Carrier) []routes.Carrier {
+	return slices.DeleteFunc(slices.Clone(all), func(its routes.Carrier) bool { return its.Name == c.Tunnel })
+}
+
+// AwaitsVPN reports whether an IPFS peer has been confirmed in a VPN, and not outside one.
+func (r *Rule) AwaitsVPN(peer string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keys := map[Program]int{}
-	for id, count := range r.leases.Sources() {
-		s, known := r.state.Sources[id]
-		if !known {
-			keys[Program{
-				Name: "unknown", Standing: Withheld, Code: "unknown",
-				Reason: "the node has no record of how a program goes out", Fix: "have the program announce its files again",
-			}] += count
-			continue
+	isInside := map[bool]bool{}
+	for _, c := range r.state.Confirmations {
+		if peer != "" && cmp.Or(c.Peer, r.state.Sources[c.Source].Peer) == peer {
+			isInside[c.Tunnel != ""] = true
 		}
-		v := r.verdicts[id]
-		p := Program{Name: r.state.nameOf(s), Standing: v.standing, Confirmed: v.isOnUsersWord()}
-		if v.standing == Withheld {
-			p.Code, p.Reason = string(v.open[0].Kind), v.reason(p.Name, r.footing).Error()
-			p.Fix = advice(p.Name, r.footing)
-		}
-		keys[p] += count
 	}
-	programs := []Program{}
-	for p, count := range keys {
-		p.Keys = count
-		programs = append(programs, p)
-	}
-	slices.SortFunc(programs, func(a, b Program) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Standing, b.Standing))
-	})
-	return programs
+	return isInside[true] && !isInside[false]
 }
 
-// Tallies returns one for all keys that are withheld, which is how the status, the page and the metrics show them.
-func (r *Rule) Tallies() []refusal.Tally {
-	t := refusal.Tally{Gateway: "programs", Reason: refusal.Reason{Code: "withheld"}}
-	var reasons, fixes []string
-	for _, p := range r.Programs() {
-		if p.Standing == Withheld {
-			t.Keys += p.Keys
-			reasons, fixes = append(reasons, p.Reason), append(fixes, "For "+p.Name+", "+p.Fix+".")
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if t.Keys == 0 && r.refusals == 0 {
-		return nil
-	}
-	t.Total, t.Last, t.Fix = r.refusals, strings.Join(reasons, "; "), strings.Join(slices.Compact(fixes), " ")
-	return []refusal.Tally{t}
-}
-
-// Confirm takes the user's word that a program which is withheld may be published at some addresses, or at [Any].
-// They must include all at which the node is seen, since one of them may be a VPN's and the other the home's.
+// Confirm takes the user's word that a program may be published at some addresses, or at [Any]. They must include all
+// at which the node is seen, since one of them may be a VPN's and the other the home's.
 func (r *Rule) Confirm(ctx context.Context, name string, addresses []string) error {
-	prefixes, err := parsePrefixes(addresses)
-	if err != nil {
-		return err
+	word := confirmation{Any: slices.Contains(addresses, Any)}
+	for _, text := range addresses {
+		ip, err := netip.ParseAddr(text)
+		if err != nil && text != Any {
+			return invalid("%.80q is not an IP address", text)
+		} else if err == nil {
+			word.Prefixes = append(word.Prefixes, prefixesOf([]netip.Addr{ip.Unmap()})...)
+		}
 	}
-	if err := r.confirm(name, prefixes); err != nil {
-		return err
+	if len(addresses) == 0 {
+		return invalid("name the addresses that members may see, or say %q", Any)
 	}
-	r.awaitCheck(ctx, func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(r.verdicts)), func(v verdict) bool {
-			return has(v.open, unchecked)
-		})
+	// Whether the word is given in a tunnel depends on the routes, so the address must be the one that those lead to.
+	shown, _ := look(r.system, r.node, r.device) // If that fails, so does the review.
+	r.await(ctx, func() bool {
+		r.recheck()
+		return r.view.isSure() || (len(r.view.Carriers) == 0 && !r.state.mayMeanAVPN(word))
 	})
-	return r.file.wait(ctx)
+	if err := r.confirm(name, word, prefixesOf(shown.addresses())); err != nil {
+		return err
+	}
+	r.await(ctx, func() bool {
+		isWaiting := func(v verdict) bool { return slices.Contains(v.open, doubt{Kind: unchecked}) }
+		return !slices.ContainsFunc(slices.Collect(maps.Values(r.verdicts)), isWaiting)
+	})
+	return r.saved(ctx)
 }
 
-func (r *Rule) confirm(name string, prefixes []netip.Prefix) error {
+// mayMeanAVPN reports whether a word that names no address may be meant for a VPN which has just dropped.
+func (s *state) mayMeanAVPN(word confirmation) bool { return word.Any && len(s.Carriers) > 0 }
+
+// confirm takes the addresses at which the user may have been shown the node.
+func (r *Rule) confirm(name string, word confirmation, shown []netip.Prefix) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.review()
-	known := map[string]bool{}
+	if !r.review() {
+		return ErrUnread
+	}
+	var known []string
 	for _, s := range r.state.Sources {
-		known[r.state.nameOf(s)] = true
+		known = append(known, r.state.NameOf(s))
 	}
 	program, err := resolve(name, known)
 	if err != nil {
 		return err
 	}
-	if !r.footing.isWithin(prefixes) {
-		return invalid("the node is seen at %v, and each of those must be named", r.footing.addresses())
+	v := r.view
+	hasMoved := len(shown) > 0 && !v.isWithin(slices.Concat(shown, word.Prefixes))
+	mayBeStale := hasMoved || !v.isSure()
+	if r.state.mayMeanAVPN(word) && v.tunnel() == "" && mayBeStale {
+		return invalid(`the node is outside a VPN and may have just left one; see where it is with "lanternway confirm", and try again`)
 	}
-	for _, id := range r.sourcesMeantBy(program) {
-		s := r.state.Sources[id]
-		beside, hasNamesake := r.hidingBeside(s)
-		for _, d := range r.verdicts[id].doubts {
-			r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
-				return c.isFor(s) && c.Peer == s.Peer && c.Doubt == d
-			})
-			c := confirmation{Program: s.Program, Peer: s.Peer, Beside: beside, Doubt: d, Prefixes: prefixes}
-			if hasNamesake || d.Kind == elsewhere || d.Kind == relayed {
-				c.Port = s.Port
-			}
-			r.state.Confirmations = append(r.state.Confirmations, c)
+	word.Beside = v.carriers()
+	if v.isSure() {
+		word.Tunnel = v.tunnel()
+	}
+	for _, e := range v.exits {
+		if word.Any && e.isSure() && v.tunnelOf(e) == v.tunnel() {
+			word.Prefixes = append(word.Prefixes, prefixesOf([]netip.Addr{e.public})...)
 		}
 	}
-	r.file.save(r.state)
+	if isForAll := word.Any && v.tunnel() == ""; !isForAll && !v.isWithin(word.Prefixes) {
+		return invalid("the node is seen at %v, and each of those must be named", v.addresses())
+	}
+	word.Any = word.Any && (v.tunnel() == "" || (v.isSure() && v.isSealedIn(word.Tunnel)))
+	r.add(program, word)
 	r.review()
 	return nil
 }
 
-// sourcesMeantBy returns those that the user confirms by naming a program. If one of that name is in a VPN of its own
-// and another is withheld outside any, the user is taken to mean only the second.
-func (r *Rule) sourcesMeantBy(program string) []string {
-	var all, outside []string
+// add gives a word for the sources of a program. The user is taken to mean the least suspect of those that are
+// withheld, and not one of that name that goes out by another way, or a call that a stranger has forged.
+func (r *Rule) add(program string, word confirmation) {
+	const plain, unseen, astray = 0, 1, 2
+	ranks, least, hasAstray := map[string]int{}, astray, false
 	for id, s := range r.state.Sources {
-		if r.state.nameOf(s) != program {
+		switch v := r.verdicts[id]; {
+		case r.state.NameOf(s) != program:
+			continue
+		case slices.ContainsFunc(v.doubts, doubt.isAstray):
+			ranks[id], hasAstray = astray, true
+		case slices.ContainsFunc(v.doubts, doubt.isUnseen):
+			ranks[id] = unseen
+		default:
+			ranks[id] = plain
+		}
+		if r.verdicts[id].standing == Withheld {
+			least = min(least, ranks[id])
+		}
+	}
+	for id, rank := range ranks {
+		if rank > least {
 			continue
 		}
-		all = append(all, id)
-		if r.evidence[id].own != inVPN && len(r.state.unanswered(s, r.verdicts[id].doubts, r.footing)) > 0 {
-			outside = append(outside, id)
+		s, c := r.state.Sources[id], word
+		c.Program, c.Peer = s.Program, s.Peer
+		// Outside a tunnel, another program of this name may be the one that is in it.
+		mayHideAnother := c.mayBeOutside() && (hasAstray || len(c.others(c.Beside)) > 0)
+		if mayHideAnother || s.Peer != "" || s.Unseen != "" {
+			c.Port = s.Port
+		}
+		for _, c.Doubt = range append([]doubt{{}}, r.verdicts[id].doubts...) {
+			if c.Doubt.isOfMachine() || c.Doubt.Kind == outdated {
+				continue
+			}
+			r.state.Confirmations = append(slices.DeleteFunc(r.state.Confirmations, c.replaces), c)
 		}
 	}
-	if len(outside) > 0 {
-		return outside
-	}
-	return all
 }
 
-// Revoke takes back all that the user has confirmed for the programs of a name.
+// replaces reports whether old says the same of the same program, on the same side of a tunnel.
+func (c confirmation) replaces(old confirmation) bool {
+	its := source{Program: c.Program, Peer: c.Peer, Port: c.Port}
+	isSameProgram := old.Source == "" && old.Peer == c.Peer && old.isFor(its)
+	return isSameProgram && old.Doubt == c.Doubt && (old.Tunnel == "") == (c.Tunnel == "")
+}
+
+// Revoke takes back all that the user has confirmed for the programs of a name, and for their peer IDs.
 func (r *Rule) Revoke(ctx context.Context, name string) error {
 	r.mu.Lock()
-	known := map[string]bool{}
+	peers := map[string][]string{}
 	for _, s := range r.state.Sources {
-		known[s.Program] = true
+		peers[s.Program] = append(peers[s.Program], s.Peer)
 	}
 	for _, c := range r.state.Confirmations {
-		known[c.Program] = true
+		peers[c.Program] = append(peers[c.Program], c.Peer)
 	}
 	name, _, _ = strings.Cut(name, "/")
-	program, err := resolve(name, known)
+	program, err := resolve(name, slices.Collect(maps.Keys(peers)))
 	if err == nil {
-		r.state.revoke(program)
-		r.file.save(r.state)
+		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool {
+			return c.Program == program || (c.Peer != "" && slices.Contains(peers[program], c.Peer))
+		})
 		r.review()
 	}
 	r.mu.Unlock()
-	return cmp.Or(err, r.file.wait(ctx))
-}
-
-// revoke also covers the other names that the program's peer IDs have had.
-func (s *state) revoke(program string) {
-	peers := map[string]bool{}
-	for _, from := range s.Sources {
-		peers[from.Peer] = peers[from.Peer] || from.Program == program
-	}
-	for _, c := range s.Confirmations {
-		peers[c.Peer] = peers[c.Peer] || c.Program == program
-	}
-	delete(peers, "")
-	s.Confirmations = slices.DeleteFunc(s.Confirmations, func(c confirmation) bool {
-		return c.Program == program || peers[c.Peer]
-	})
-	for id, from := range s.Sources {
-		if from.Program == program || peers[from.Peer] {
-			s.change(id, func(p *past) { p.At = nil }) // So its records do not stay while there is a doubt.
-		}
-	}
+	return cmp.Or(err, r.saved(ctx))
 }
 
 // resolve returns one of the known names, which may lack its ending if no other begins the same.
-func resolve(name string, known map[string]bool) (string, error) {
-	name = strings.ToLower(name)
-	for program := range known {
-		rest, begins := strings.CutPrefix(strings.ToLower(program), name)
-		if begins && rest == "" {
+func resolve(name string, known []string) (string, error) {
+	var matches []string
+	for _, program := range slices.Compact(slices.Sorted(slices.Values(known))) {
+		switch rest, begins := strings.CutPrefix(strings.ToLower(program), strings.ToLower(name)); {
+		case begins && rest == "":
 			return program, nil
-		}
-		if !begins || (rest[0] != '@' && rest[0] != '/') {
-			delete(known, program)
+		case begins && (rest[0] == '@' || rest[0] == '/'):
+			matches = append(matches, program)
 		}
 	}
-	switch matches := slices.Sorted(maps.Keys(known)); len(matches) {
+	switch len(matches) {
 	case 0:
 		return "", invalid(`no program named %.80q has asked to be published; "lanternway confirm" lists them`, name)
 	case 1:
 		return matches[0], nil
-	default:
-		return "", invalid("%q could be any of %s", name, strings.Join(matches, ", "))
 	}
-}
-
-// unanswered returns those of some doubts for which the user has not confirmed a program at the node's addresses.
-func (s *state) unanswered(from source, doubts []doubt, f footing) []doubt {
-	return slices.DeleteFunc(slices.Clone(doubts), func(d doubt) bool {
-		return slices.ContainsFunc(s.Confirmations, func(c confirmation) bool {
-			return c.isFor(from) && c.Doubt == d && f.isWithin(c.Prefixes)
-		})
-	})
-}
-
-// isWithin reports whether all of the node's public addresses are in some prefixes.
-func (f footing) isWithin(prefixes []netip.Prefix) bool {
-	return !slices.ContainsFunc(f.addresses(), func(ip netip.Addr) bool {
-		return !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
-	})
-}
-
-func parsePrefixes(addresses []string) (prefixes []netip.Prefix, err error) {
-	if len(addresses) == 0 {
-		return nil, invalid("name the addresses that members may see, or say %q", Any)
-	}
-	for _, text := range addresses {
-		if text == Any {
-			return []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}, nil
-		}
-		ip, err := netip.ParseAddr(text)
-		if err != nil {
-			return nil, invalid("%.80q is not an IP address", text)
-		}
-		prefixes = append(prefixes, prefixOf(ip.Unmap()))
-	}
-	return prefixes, nil
+	return "", invalid("%q could be any of %s", name, strings.Join(matches, ", "))
 }
 
 func invalid(format string, args ...any) error {

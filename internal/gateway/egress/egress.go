@@ -2,53 +2,49 @@
 //
 // A record names its owner, and the owner's address record gives the node's public address. So whatever is published
 // for a program tells every member where the node is, and must not be published for one that hides behind a VPN or a
-// proxy. The rule is that the node publishes only on evidence that the program leaves by the same public address, or
-// on the user's word. It withdraws only on evidence too, and what it cannot read changes nothing.
-// docs/design/egress.md has the reasons.
+// proxy. A machine that has never shown a tunnel or a routing policy publishes its local programs. Any other needs a
+// node that is bound to an interface, or the user's confirmation. docs/design/egress.md has the reasons.
 package egress
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
-	"os"
-	"reflect"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/door"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/gateway/origin"
+	"github.com/lanternway/lanternway/internal/host/routes"
 )
 
 const (
-	// watchPeriod is how soon the Rule acts on a change of routes or addresses, while any program has leases.
-	// It looks again after checkPeriod if the node is finding out where it is seen.
-	watchPeriod, checkPeriod = time.Second, 100 * time.Millisecond
-	// checkTime is how long that haste lasts.
-	checkTime = 5 * time.Second
+	// watchPeriod is how soon the Rule acts on a new public address. While the node is finding out where it is seen, it
+	// looks again after checkPeriod, for up to checkTime.
+	watchPeriod, checkPeriod, checkTime = time.Second, 100 * time.Millisecond, 5 * time.Second
 	// prunePeriod is how often the sources without leases are forgotten.
 	prunePeriod = time.Minute
 	// maxSources bounds the sources that are remembered. A program has one, or a few after its settings have changed.
 	maxSources = 256
-	// earlierProgram stands for those whose leases are from before protocol 3.
-	earlierProgram = "before-upgrade"
 )
 
 var (
-	// ErrWithheld means that there is no evidence for a program. Its leases are kept, and are not published.
+	// ErrWithheld means that a program's leases are kept, and are not published.
 	ErrWithheld = errors.New("the node will not publish its address for it")
-
 	// ErrUnread means that the system did not say how a program goes out. That passes, so the call should be repeated.
 	ErrUnread = fmt.Errorf("%w: the node has run out of file descriptors or memory", lanternway.ErrBusy)
 
 	errTooMany = errors.New("too many different programs have leases")
 )
+
+// A Call is a program's request to be published.
+type Call = origin.Call
+
+type source = origin.Source
 
 // Node is what a Rule needs of a [lanternway.Node].
 type Node interface {
@@ -64,29 +60,25 @@ type Leases interface {
 	Sources() map[string]int
 }
 
-// A Rule admits programs, and suspends their leases whenever the evidence lapses. It is safe for concurrent use.
+// A Rule admits programs, and suspends their leases whenever they no longer pass. It is safe for concurrent use.
 type Rule struct {
 	node   Node
 	leases Leases
-	system func() system
+	system system
 	// device is the interface that the node is bound to, if any.
 	device string
-	file   file
+	file   *files.Keeper
 	wake   chan struct{}
 	stop   func()
-	// line is the index of the last link through which peers have answered while nothing could be carrying it.
-	line atomic.Int64
 
 	mu    sync.Mutex
 	state state
-	// footing is the node's at the last look. rechecked is when the node was asked to confirm its addresses for that,
-	// and is zero until it has been.
-	footing   footing
+	// view is that of the last review. rechecked is when the node was asked to verify its addresses for that view, and is
+	// zero until it has been.
+	view      view
 	rechecked time.Time
-	// evidence and verdicts are the last on each source.
-	evidence map[string]evidence
+	// verdicts has the last on each source, and admitted when its program last called.
 	verdicts map[string]verdict
-	// admitted has when a program last called with each.
 	admitted map[string]time.Time
 	// refusals counts the calls that were withheld.
 	refusals uint64
@@ -94,26 +86,18 @@ type Rule struct {
 
 // Open returns the Rule whose memory is in the file at path. device is the interface that node is bound to, if any.
 func Open(node Node, leases Leases, path, device string) (*Rule, error) {
-	return open(node, leases, path, device, readHost)
+	return open(node, leases, path, device, func(onChange func()) system { return host{Watcher: routes.Watch(onChange)} })
 }
 
-func open(node Node, leases Leases, path, device string, sys func() system) (*Rule, error) {
-	remembered, err := readState(path)
-	if err != nil {
-		return nil, err
-	}
+func open(node Node, leases Leases, path, device string, watch func(onChange func()) system) (*Rule, error) {
 	r := &Rule{
-		node: node, leases: leases, system: sys, device: device, file: file{path: path}, wake: make(chan struct{}, 1),
-		state: remembered, verdicts: map[string]verdict{}, admitted: map[string]time.Time{},
+		node: node, leases: leases, device: device, file: files.NewKeeper(path), wake: make(chan struct{}, 1),
+		verdicts: map[string]verdict{}, admitted: map[string]time.Time{},
 	}
-	for id := range leases.Sources() {
-		_, known := r.state.Sources[id]
-		peer, isEarlier := strings.CutPrefix(id, lease.EarlierSource)
-		if isEarlier {
-			r.state.Sources[id] = source{Program: earlierProgram, Peer: peer, User: uint32(os.Geteuid())}
-		} else if !known {
-			leases.Suspend(id) // Its program's next call brings new evidence.
-		}
+	r.system = watch(r.nudge)
+	if err := r.load(path); err != nil {
+		r.system.Close()
+		return nil, err
 	}
 	r.review()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -122,6 +106,8 @@ func open(node Node, leases Leases, path, device string, sys func() system) (*Ru
 	r.stop = func() {
 		cancel()
 		watcher.Wait()
+		r.system.Close()
+		_ = r.saved(context.Background()) // A tunnel that has been seen must not be forgotten.
 	}
 	return r, nil
 }
@@ -130,110 +116,97 @@ func open(node Node, leases Leases, path, device string, sys func() system) (*Ru
 func (r *Rule) Close() { r.stop() }
 
 // Admit returns the source under which to hold the leases of a call. With [ErrWithheld] it returns one too, so that the
-// leases are published as soon as there is evidence or the user has confirmed. After other errors, hold none.
+// leases are published as soon as the program passes. After other errors, hold none.
 func (r *Rule) Admit(ctx context.Context, call Call) (string, error) {
-	if call.Caller.Gone {
-		return "", door.ErrGone
-	}
-	sys := r.system()
-	sockets := sys.sockets(call)
-	isKuboHere := call.isIPFS() && call.Listens && call.Caller.Socket != nil
-	isOpaque := isKuboHere && !slices.ContainsFunc(sockets, call.names) && sys.isOpaque(call)
-	if call.Name != "" && call.Peer == "" {
-		var isTraced bool
-		call, isTraced = r.identified(call, sockets, isOpaque)
-		if !isTraced {
-			sockets = nil
-		}
-	}
-	all := sys.links()
-	if isOpaque {
-		sockets = r.believable(call, sockets, all)
-	}
-	s := sourceOf(call, all, sockets)
-	s.Mark, _ = sys.mark(s, sys.rules().marks)
-	if call.Caller.IsUnread() || (sys.failure() != nil && !s.isBlind()) {
-		return "", ErrUnread
-	}
-	id, err := r.admit(call, s, sockets)
+	id, err := r.admit(call, origin.Observe(r.system, call))
 	// If this fails, the watch tries again. A lease whose source was never written is suspended at the next start.
-	_ = r.file.wait(ctx)
+	_ = r.saved(ctx)
 	return id, err
 }
 
-func (r *Rule) admit(call Call, s source, sockets []socket) (string, error) {
+func (r *Rule) admit(call Call, seen origin.Observation) (string, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for id := r.state.idFor(s); ; id += "+" {
-		if err := r.enter(id, s, call); err != nil {
-			return "", err
+	v, err := look(r.system, r.node, r.device)
+	isWithheld := func(id string) bool { return r.verdicts[id].standing == Withheld }
+	id, s, enter := r.state.Trace(seen, v.Links, v.addresses(), isWithheld)
+	if call.Caller.IsUnread() || (err != nil && !s.IsBlind()) {
+		return "", ErrUnread
+	}
+	if call.Caller.Gone || (s.Unseen == origin.Relayed && call.Caller.HasLeftUntraced()) {
+		return "", door.ErrGone
+	}
+	isNew := true
+	for other, its := range r.state.Sources {
+		isAstray := slices.ContainsFunc(r.verdicts[other].doubts, doubt.isAstray)
+		isNew = isNew && !(isAstray && its.Program == s.Program && its.Port == s.Port)
+	}
+	if _, known := r.state.Sources[id]; !known {
+		if !r.state.hasRoomFor(s) {
+			return "", errTooMany
 		}
-		provides := s.Peer != "" && !call.Reads && call.Name == ""
-		if provides && r.state.noteLast(s.Peer, id, lastCallOf(call, sockets)) {
-			r.file.save(r.state)
-		}
-		r.admitted[id] = time.Now()
+		r.nudge()
+	}
+	enter()
+	r.admitted[id] = time.Now()
+	r.review()
+	if r.state.noteBound(s, isNew, r.verdicts[id].doubts, r.view) {
 		r.review()
-		v := r.verdicts[id]
-		if v.onlyByName && len(r.state.Pasts[id].At) > 0 {
-			continue // That source keeps the leases that it has, and takes no more.
+	}
+	p := r.programOf(id)
+	if p.Standing != Withheld {
+		return id, nil
+	}
+	if !call.Reads {
+		r.refusals++
+	}
+	return id, fmt.Errorf("%w; %s", r.verdicts[id].reason(p.Name, r.view), p.Fix)
+}
+
+// hasRoomFor keeps half of the room from calls that seem to be passed on. A stranger can make a client name any port,
+// and each that is not its own is another source.
+func (s *state) hasRoomFor(newcomer source) bool {
+	passedOn := 0
+	for _, its := range s.Sources {
+		if its.Unseen == origin.Relayed {
+			passedOn++
 		}
-		if !call.Reads && v.standing == Withheld {
-			r.refusals++
+	}
+	return len(s.Sources) < maxSources && (newcomer.Unseen != origin.Relayed || passedOn < maxSources/2)
+}
+
+// Publishes reports whether a source from [Rule.Admit] passes, by the routes of this moment. It waits some seconds for
+// one that is being checked. Whatever else would tie a program to the node's address must ask this first.
+func (r *Rule) Publishes(ctx context.Context, source string) bool {
+	var standing Standing
+	r.await(ctx, func() bool {
+		standing = r.verdicts[source].standing
+		return standing != Checking
+	})
+	return standing == Published
+}
+
+// await gives the node some seconds to hear where it is seen. isOver is asked after each review, under the lock.
+func (r *Rule) await(ctx context.Context, isOver func() bool) {
+	for began := time.Now(); ; time.Sleep(checkPeriod) {
+		r.mu.Lock()
+		r.review()
+		over := isOver()
+		r.mu.Unlock()
+		if over || ctx.Err() != nil || time.Since(began) >= checkTime {
+			return
 		}
-		return id, v.explain(r.state.nameOf(s), r.footing)
 	}
 }
 
-// enter notes a call's source, if that or its run is new.
-func (r *Rule) enter(id string, s source, call Call) error {
-	had, known := r.state.Sources[id]
-	if known && had.Run == s.Run {
-		return nil
-	}
-	if !known && len(r.state.Sources) >= maxSources {
-		return errTooMany
-	}
-	r.state.Sources[id] = s
-	r.state.change(id, func(p *past) { p.Cover = "" }) // Each run under a cover is a new stay there.
-	if earlier, hasEarlier := r.state.Sources[lease.EarlierSource]; hasEarlier && !call.isIPFS() {
-		for _, seen := range r.state.Sightings {
-			if seen.isOf(earlier) {
-				seen.Program, seen.Peer = s.Program, "" // Those leases may have been this program's.
-				r.state.sight(seen)
-			}
-		}
-	}
-	r.file.save(r.state)
+func (r *Rule) nudge() {
 	select {
 	case r.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
-// LeadsOut reports whether any of ips is on an interface by which the node goes out.
-func (r *Rule) LeadsOut(ips []netip.Addr) bool {
-	f := r.readFooting(r.system())
-	return slices.ContainsFunc(f.exits, func(e exit) bool {
-		return slices.ContainsFunc(ips, func(ip netip.Addr) bool { return e.link != "" && f.links.having(ip) == e.link })
-	})
-}
-
-// IsInVPN reports whether the node may be going out by one.
-func (r *Rule) IsInVPN() bool {
-	sys := r.system()
-	f := r.readFooting(sys)
-	isCovered := slices.ContainsFunc(f.exits, func(e exit) bool { return e.cover() != "" })
-	return isCovered || f.links.isTunnel(r.device) || sys.failure() != nil
-}
-
-// IsInVPN is [Rule.IsInVPN] for a node that has no Rule.
-func IsInVPN(node Node, device string) bool {
-	return (&Rule{node: node, system: readHost, device: device}).IsInVPN()
-}
-
-// watch sleeps while no program has leases, so that it costs an idle node nothing.
+// watch waits only for changes of the machine while there are no programs, so that it costs an idle node nothing.
 func (r *Rule) watch(ctx context.Context) {
 	for pruned := time.Now(); ; {
 		r.mu.Lock()
@@ -241,17 +214,19 @@ func (r *Rule) watch(ctx context.Context) {
 			r.prune()
 			pruned = time.Now()
 		}
-		r.review()
+		if table, err := r.system.Table(); err == nil {
+			r.state.FollowListeners(r.system, table.Links)
+		}
+		isRead := r.review()
 		var next <-chan time.Time
 		switch {
-		case len(r.state.Sources) == 0:
-		case !r.footing.isSure() && time.Since(r.rechecked) < checkTime:
+		case len(r.state.Sources)+len(r.state.Confirmations) == 0 && isRead && !r.file.IsBehind():
+		case !r.view.isSure() && time.Since(r.rechecked) < checkTime:
 			next = time.After(checkPeriod)
 		default:
 			next = time.After(watchPeriod)
 		}
 		r.mu.Unlock()
-		r.file.retry()
 		select {
 		case <-ctx.Done():
 			return
@@ -261,82 +236,77 @@ func (r *Rule) watch(ctx context.Context) {
 	}
 }
 
-// review judges every source by the routes and addresses of the moment, and tells the leases.
-func (r *Rule) review() {
-	if len(r.state.Sources) == 0 {
-		r.footing = footing{} // Nobody watches, so the node's address must be checked anew for the next program.
-		return
-	}
-	r.gather()
-	changed := r.settlePlaces()
-	for id, e := range r.evidence {
-		changed = r.state.remember(id, e, r.footing) || changed
-	}
-	verdicts := map[string]verdict{}
-	for id, e := range r.evidence {
-		verdicts[id] = r.state.judge(id, e, r.footing)
-	}
-	for id, v := range verdicts {
-		// An IPFS program repeats its files only once a day, so its last call speaks against its earlier ones too.
-		// The addresses that it has named say nothing of those, though.
-		last := verdicts[r.state.Latest[r.state.Sources[id].Peer]]
-		if !v.hiding && slices.ContainsFunc(last.open, func(d doubt) bool { return d.Kind != halfCovered }) {
-			v.onlyByName = last.onlyByName && (v.onlyByName || v.standing != Withheld)
-			v.standing, v.open, v.hiding = Withheld, last.open, last.hiding
+// review judges every source by the routes and addresses of the moment, tells the leases, and saves what has changed.
+// It reports whether the system has answered. If not, the leases that were published are only kept from renewal.
+func (r *Rule) review() (isRead bool) {
+	defer r.save()
+	v, doubts, err := r.gather()
+	if err != nil {
+		for id := range r.state.Sources {
+			r.apply(id, verdict{standing: Checking})
 		}
-		changed = r.apply(id, v) || changed
+		return false
 	}
-	if changed {
-		r.file.save(r.state)
+	r.view = v
+	r.state.observe(v)
+	for id := range r.state.Sources {
+		r.apply(id, r.state.judge(id, doubts, v))
 	}
+	return true
 }
 
-// gather reads the evidence on each source. Routes that change while they are read would seem to differ between the
-// node and a program, so news counts only if the node's footing has stood still meanwhile.
-func (r *Rule) gather() {
-	for {
-		sys, found := r.system(), map[string]evidence{}
-		r.footing = r.look(sys)
+// gather returns the node's view and each source's own doubts. Routes that change while they are read would seem to
+// differ between the node and a program, so it then reads them again.
+func (r *Rule) gather() (v view, doubts map[string][]doubt, err error) {
+	for again := true; again && err == nil; {
+		v, err = look(r.system, r.node, r.device)
+		if err != nil || len(r.state.Sources) == 0 || !v.sameAs(r.view) {
+			r.rechecked = time.Time{} // The address at which the node was last seen may be that of a way which it has left.
+		}
+		for i := range v.exits {
+			v.exits[i].verified = v.exits[i].verified && !r.rechecked.IsZero()
+		}
+		doubts = map[string][]doubt{}
 		for id, s := range r.state.Sources {
-			found[id] = r.footing.weigh(s, sys)
-		}
-		if sys.failure() != nil {
-			for id, s := range r.state.Sources {
-				found[id] = s.unread()
+			if err == nil {
+				doubts[id], err = v.doubtsAbout(s, r.system)
 			}
-		} else if !reflect.DeepEqual(found, r.evidence) && !r.footing.sameAs(r.readFooting(sys)) {
-			continue
 		}
-		r.evidence = found
+		after, _ := look(r.system, r.node, r.device)
+		again = !after.sameAs(v)
+	}
+	return v, doubts, err
+}
+
+// apply tells the leases of a verdict.
+func (r *Rule) apply(id string, v verdict) {
+	// A node that has lost its VPN is left to notice by itself, which gives the withdrawals a head start.
+	if v.standing == Checking || r.view.tunnel() != "" {
+		r.recheck()
+	}
+	if v.standing == Checking && r.verdicts[id].standing == Withheld {
+		v.standing, v.open = Withheld, []doubt{{Kind: unchecked}}
+		r.verdicts[id] = v
 		return
 	}
-}
-
-// look reads the node's footing. If that has changed, the address at which the node was last seen may be that
-// of the way that it has left, so it counts only once peers have shown it again.
-func (r *Rule) look(sys system) footing {
-	f := r.readFooting(sys)
-	if !f.sameAs(r.footing) {
-		r.rechecked = time.Time{}
-	}
-	for i, e := range f.exits {
-		f.exits[i].confirmed = e.confirmed && !r.rechecked.IsZero()
-	}
-	return f
-}
-
-func (r *Rule) readFooting(sys system) footing {
-	f := footingOf(sys, r.node.Addr().Addr(), r.device, r.node.PublicAddresses())
-	for i, e := range f.exits {
-		l := f.links.named(e.link)
-		if l.isPPP() && e.route.link == e.link && int64(l.index) == r.line.Load() {
-			f.exits[i].linkCover, f.exits[i].routeCover = "", ""
+	r.verdicts[id] = v
+	s, here := r.state.Sources[id], r.view.addresses()
+	switch {
+	case v.standing == Published:
+		r.leases.Permit(id, here)
+		if len(here) > 0 {
+			s.At = here
 		}
+	case v.standing == Checking, v.mayStay && len(s.At) > 0 && r.view.isWithin(prefixesOf(s.At)):
+		r.leases.Permit(id, nil)
+	default:
+		r.leases.Suspend(id)
+		s.At = nil
 	}
-	return f
+	r.state.Sources[id] = s
 }
 
-// recheck has the node ask its peers where it is seen, once for each footing.
+// recheck has the node ask its peers where it is seen, once for each view.
 func (r *Rule) recheck() {
 	if r.rechecked.IsZero() {
 		r.node.RecheckAddresses()
@@ -344,72 +314,20 @@ func (r *Rule) recheck() {
 	}
 }
 
-// apply tells the leases, and reports whether the source's past has changed.
-func (r *Rule) apply(id string, v verdict) bool {
-	was, here := r.state.Pasts[id], r.footing.addresses()
-	isNew := func(ip netip.Addr) bool { return !slices.Contains(was.At, ip) }
-	p, hasStayed := was, len(was.At) > 0 && !slices.ContainsFunc(here, isNew)
-	// To renew a record where it is shows nothing new.
-	if v.onlyByName && len(was.At) > 0 && r.footing.isWithin(prefixesOf(was.At)) {
-		v.standing = Checking
-		if r.footing.isSure() {
-			v.standing = Published
-		}
-	}
-	// Only a program that waits for it is worth a recheck, which also hastens the move of a node that has lost its VPN.
-	if v.standing == Checking {
-		r.recheck()
-	}
-	if v.standing == Checking && r.verdicts[id].standing == Withheld {
-		v.standing, v.open = Withheld, []doubt{{Kind: unchecked}}
-		r.verdicts[id] = v
-		return false
-	}
-	r.verdicts[id] = v
-	switch {
-	case v.standing == Published:
-		r.leases.Permit(id, here)
-		p.Plain = p.Plain || !v.isSighted
-		if len(here) > 0 {
-			p.At = here
-		}
-	case v.standing == Checking, !v.hiding && hasStayed:
-		r.leases.Permit(id, nil)
-	default:
-		// A mere doubt withdraws only once the node has moved, since it cannot say where it is while the records live.
-		r.leases.Suspend(id)
-		p.At = nil
-	}
-	r.state.Pasts[id] = p
-	return !reflect.DeepEqual(p, was)
-}
-
 // prune forgets the sources that have no leases, unless a call may be about to hold one.
 func (r *Rule) prune() {
-	leased, before := r.leases.Sources(), len(r.state.Sources)
-	latest := slices.Collect(maps.Values(r.state.Latest))
-	needed := map[string]bool{}
-	for id, s := range r.state.Sources {
-		if leased[id] > 0 && s.Peer != "" {
-			needed[s.Peer] = true
-		}
+	leased, needed := r.leases.Sources(), map[string]bool{}
+	for id := range leased {
+		needed[id], needed[r.state.Latest[r.state.Sources[id].Peer]] = true, true
 	}
-	for id, s := range r.state.Sources {
-		speaksForOthers := needed[s.Peer] && slices.Contains(latest, id)
-		if leased[id] > 0 || speaksForOthers || time.Since(r.admitted[id]) < prunePeriod {
+	for id := range r.state.Sources {
+		if needed[id] || time.Since(r.admitted[id]) < prunePeriod {
 			continue
 		}
 		r.leases.Suspend(id)
-		delete(r.state.Sources, id)
-		delete(r.state.Pasts, id)
+		r.state.Forget(id)
 		delete(r.verdicts, id)
 		delete(r.admitted, id)
-		if r.state.Latest[s.Peer] == id {
-			delete(r.state.Latest, s.Peer)
-			delete(r.state.Peers, s.Peer)
-		}
-	}
-	if len(r.state.Sources) < before {
-		r.file.save(r.state)
+		r.state.Confirmations = slices.DeleteFunc(r.state.Confirmations, func(c confirmation) bool { return c.Source == id })
 	}
 }

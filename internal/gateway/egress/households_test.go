@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -34,6 +33,8 @@ type resident struct {
 	allowed, excused map[string]bool
 	wasBound         bool
 	keys             []*heldKey
+	// isConfirmedByID says that the user has confirmed it after it had given its peer ID, which a name does not.
+	isConfirmedByID bool
 }
 
 // client is what the tracker keeps a program's leases under.
@@ -59,7 +60,6 @@ type household struct {
 	*play
 	residents []*resident
 	line      string
-	lastIndex int
 	// wasAt is where the node was at the last check.
 	wasAt string
 }
@@ -82,7 +82,7 @@ func TestNoHouseholdHasAHiddenKeyShownAtHomeOrAnOpenOneWithdrawn(t *testing.T) {
 }
 
 func newHousehold(p *play) *household {
-	h := &household{play: p, line: "eth0", lastIndex: len(p.all)}
+	h := &household{play: p, line: "eth0"}
 	h.isService = h.IntN(2) == 0
 	if h.IntN(2) == 0 {
 		h.line = "ppp0"
@@ -119,18 +119,13 @@ func (h *household) address() string {
 
 // dial has all go out by a new PPP link.
 func (h *household) dial(name, at string) {
-	h.hangUp(name)
-	h.lastIndex++
-	h.locked(func() {
-		h.way = name
-		h.all = append(h.all, link{index: h.lastIndex, name: name, ips: []netip.Addr{ip(at)}, running: true, pointToPoint: true})
-	})
+	h.addLink(name, at)
+	h.locked(func() { h.way = name })
 }
 
 func (h *household) hangUp(name string) {
-	h.locked(func() {
-		h.way, h.all = h.line, slices.DeleteFunc(h.all, func(l link) bool { return l.name == name })
-	})
+	h.removeLink(name)
+	h.locked(func() { h.way = h.line })
 }
 
 func (h *household) step(wholeVPNs bool) {
@@ -153,9 +148,9 @@ func (h *household) step(wholeVPNs bool) {
 		if h.line == "ppp0" {
 			h.dial(h.line, "10.6.0.2")
 		}
-	case n == 3 && h.line == "ppp0":
-		h.locked(func() { h.gateways = [][]int{{1}, nil}[len(h.gateways)] })
-		h.say("other links with a gateway:", len(h.gateways))
+	case n == 3:
+		h.say("a tunnel comes up that leads to no public address")
+		h.addLink("tun9", "100.64.0.2")
 	case n == 4:
 		h.say("restart")
 		h.restart()
@@ -167,6 +162,11 @@ func (h *household) step(wholeVPNs bool) {
 	case n == 6 && h.IntN(3) == 0:
 		h.locked(func() { h.selective = !h.selective })
 		h.say("a rule by marks:", h.selective)
+		for _, each := range h.residents {
+			if h.selective { // Any of them may be marked, so each needs a new confirmation.
+				each.allowed, each.hid = map[string]bool{}, true
+			}
+		}
 	case n <= 8 && len(one.keys) > 0 && !one.isHermit:
 		h.confirmAs(h.nameOf(one.keys[len(one.keys)-1]))
 	case n <= 12:
@@ -179,17 +179,19 @@ func (h *household) step(wholeVPNs bool) {
 func (h *household) nameOf(k *heldKey) string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.state.nameOf(h.state.Sources[k.source])
+	return h.state.NameOf(h.state.Sources[k.source])
 }
 
 func (h *household) confirmAs(program string) {
 	h.say("confirm", program, h.address())
-	if h.Confirm(h.t.Context(), program, []string{h.address()}) != nil {
+	if h.tryConfirm(program, h.address()) != nil {
 		return
 	}
 	for _, each := range h.residents {
 		isListed := slices.ContainsFunc(each.keys, func(k *heldKey) bool { return h.nameOf(k) == program })
 		each.allowed[h.address()] = each.allowed[h.address()] || isListed
+		hasProvided := slices.ContainsFunc(each.keys, func(k *heldKey) bool { return k.name == "" && h.nameOf(k) == program })
+		each.isConfirmedByID = each.isConfirmedByID || (each.peer != "" && hasProvided)
 		each.excused[h.address()] = each.excused[h.address()] || (isListed && each.wasBound)
 	}
 }
@@ -269,6 +271,12 @@ func (h *household) call(one *resident) {
 	one.hasCalled = one.hasCalled && one.isRunning
 	h.hides(one, h.way != h.line && !one.hid)
 	if isBound && !one.hasCalled {
+		for _, each := range h.residents {
+			for _, its := range each.keys {
+				// Only a peer ID shows that a confirmed program is not the one that is now bound.
+				its.isUp = its.isUp && each.isConfirmedByID && its.name == ""
+			}
+		}
 		one.hid, one.wasBound = true, true
 		maps.DeleteFunc(one.allowed, func(at string, _ bool) bool { return !one.excused[at] })
 	}

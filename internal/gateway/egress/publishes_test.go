@@ -3,7 +3,7 @@ package egress
 import "testing"
 
 func TestAWishTakesEvidenceAndLeavesAProgramsLeasesAlone(t *testing.T) {
-	story(t, func(m *machine) {
+	plainStory(t, func(m *machine) {
 		leased := m.hold(fromKubo(m.callFrom("127.0.0.1", "0.0.0.0"), "0.0.0.0:6881"))
 		wish := fromKubo(m.callFrom("127.0.0.1", "127.0.0.1"), "127.0.0.1:6881")
 		wish.Reads = true

@@ -85,7 +85,10 @@ func (p *play) step(wholeVPNs bool) {
 	case n == 5:
 		p.locked(func() { p.selective = !p.selective })
 		say("a rule by marks:", p.selective)
-	case n == 6 && p.Confirm(p.t.Context(), one.name, []string{p.address()}) == nil:
+		for _, each := range p.players {
+			p.hides(each, p.selective) // Any of them may be marked.
+		}
+	case n == 6 && p.tryConfirm(one.name, p.address()) == nil:
 		say("confirm", one.name, p.address())
 		one.allowed[p.address()] = true
 	case n == 7 && p.Revoke(p.t.Context(), one.name) == nil:

@@ -3,154 +3,249 @@ package egress
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/lanternway/internal/gateway/origin"
+	"github.com/lanternway/lanternway/internal/host/routes"
 )
 
 // A Standing is what becomes of a program's leases.
 type Standing string
 
-// The standings.
+// The standings. Checking means that the program passes, and that the node has yet to hear where it is seen.
 const (
 	Published Standing = "published"
-	// Checking means that the evidence holds, and that the node has yet to hear from its peers where it is seen.
-	Checking Standing = "checking"
-	Withheld Standing = "withheld"
+	Checking  Standing = "checking"
+	Withheld  Standing = "withheld"
 )
 
-// Evidence is what one look at the machine shows of a source.
-type evidence struct {
-	doubts []doubt
-	// own is what may hide the program and not the node, and shared what hides both.
-	own, shared cover
-	// unread says that the system did not answer, so that there may be other doubts.
-	unread bool
-}
-
-// A cover is what may keep a program's peers from seeing the home's address. The zero value is none. They are stored.
-type cover string
-
-const (
-	// inVPN is a tunnel, or a route of the program's own.
-	inVPN cover = "vpn"
-	// onCarriedLink is a link that may be a VPN's, and may be the line itself.
-	onCarriedLink cover = "link"
-	// amongMarks is a rule that sends some packets elsewhere, which may be the program's.
-	amongMarks cover = "marks"
-)
-
-// A verdict is the judgement on one source. There are three outcomes: it is Published, it is shown to be hiding, or
-// the node does not know.
+// A verdict is the judgement on one source.
 type verdict struct {
 	standing Standing
-	// doubts are all that apply to the source, and open those for which it is withheld.
+	// doubts are all that apply to the source, and open those that the user has not answered.
 	doubts, open []doubt
-	// hiding says that one of the open ones is shown to be true.
-	hiding bool
-	// isSighted says that some sighting may be the source's, and onlyByName that nothing is open but a namesake's.
-	isSighted, onlyByName bool
+	// mayStay says that its records need not be withdrawn while the node is where they were published.
+	mayStay bool
 }
 
-func (v verdict) isOnUsersWord() bool { return v.standing == Published && len(v.doubts) > len(v.open) }
-
-// A doubt is why there is no evidence. The zero value is none.
+// A doubt is a reason not to publish. Via is the interface or address by which the program goes out, if that is known.
 type doubt struct {
-	Kind kind `json:"kind"`
-	// Via is the interface by which the program goes out, if that is known.
-	Via string `json:"via,omitempty"`
+	Kind kind   `json:"kind"`
+	Via  string `json:"via,omitempty"`
 }
 
 // A kind is a kind of doubt. They are stored, and the API shows them.
 type kind string
 
 const (
-	bound        kind = "bound"
-	routed       kind = "routed"
-	selective    kind = "marked"
-	elsewhere    kind = "elsewhere"
-	unseen       kind = "unseen"
-	relayed      kind = "relayed"
-	loopbackOnly kind = "loopback"
-	halfCovered  kind = "half-covered"
-	leftVPN      kind = "left-vpn"
+	// These are about the machine, and any confirmation answers them.
+	inTunnel  kind = "tunnel"
+	selective kind = "marked"
+	leftVPN   kind = "left-vpn"
+	// These are shown by sockets and routes.
+	bound       kind = "bound"
+	routed      kind = "routed"
+	halfCovered kind = "half-covered"
+	outdated    kind = "outdated"
+	// These say what the node cannot see.
+	elsewhere         = kind(origin.Elsewhere)
+	unseen            = kind(origin.Unseen)
+	relayed           = kind(origin.Relayed)
+	loopbackOnly      = kind(origin.LoopbackOnly)
 	unchecked    kind = "unchecked"
 )
 
-func (d doubt) isAboutRoutes() bool { return d.Kind == routed || d.Kind == selective }
-
-// isShown reports whether sockets or routes show d. The other kinds only say what the node cannot see.
-func (d doubt) isShown() bool {
-	return d.Kind == bound || d.Kind == routed || d == doubt{Kind: halfCovered}
+func (d doubt) isOfMachine() bool {
+	return d.Kind == inTunnel || d.Kind == selective || d.Kind == leftVPN
+}
+func (d doubt) isAstray() bool { return d.Kind == bound || d.Kind == routed }
+func (d doubt) isUnseen() bool {
+	return slices.Contains([]kind{elsewhere, unseen, relayed, loopbackOnly}, d.Kind)
 }
 
-func has(doubts []doubt, k kind) bool {
-	return slices.ContainsFunc(doubts, func(d doubt) bool { return d.Kind == k })
+var reasons = map[kind]string{
+	inTunnel:     "is on a machine that has a VPN, another tunnel or a routing policy",
+	selective:    "may be in a VPN, since this machine routes some packets by their firewall mark or port",
+	leftVPN:      "may have been in a VPN, and the node now goes out by NODE",
+	bound:        "is bound to VIA and the node goes out by NODE",
+	routed:       "is routed by VIA and the node by NODE",
+	halfCovered:  "is in a VPN that leaves out one of the node's addresses",
+	outdated:     "has named an address before the VPN came up that may be your home's",
+	elsewhere:    "is in a container or on another machine, where the node cannot see whether it is in a VPN",
+	unseen:       "may be in a VPN, which the node cannot see on this system",
+	relayed:      "is not seen to listen at a port that it names, as when a proxy or a forwarder passes its call on",
+	loopbackOnly: "listens only on loopback, as behind a proxy",
+	unchecked:    "must wait until the node knows where it is seen",
 }
 
-func withAll(doubts []doubt, more ...doubt) []doubt {
-	for _, d := range more {
-		if d.Kind != "" && !slices.Contains(doubts, d) {
-			doubts = append(slices.Clip(doubts), d)
-		}
-	}
-	return doubts
-}
-
-// describe completes a sentence that begins with the program's name.
-func (d doubt) describe(f footing) string {
-	nodes := cmp.Or(f.exits[0].link, "another way")
-	switch d.Kind {
-	case bound:
-		return fmt.Sprintf("is bound to %s and the node goes out by %s", d.Via, nodes)
-	case routed:
-		return fmt.Sprintf("is routed by %s and the node by %s", cmp.Or(d.Via, "no way at all"), nodes)
-	case selective:
-		if d.Via != "" {
-			return fmt.Sprintf("may be kept out of the node's VPN on %s by a firewall mark or by its port", d.Via)
-		}
-		return "may be in a VPN, since this machine routes some packets by their firewall mark or port"
-	case elsewhere:
-		return "is in a container or on another machine, where the node cannot see whether it is in a VPN"
-	case unseen:
-		return "may be in a VPN, which the node cannot see on this system"
-	case relayed:
-		return "is not seen to listen at a port that it names, as when a proxy or a forwarder passes its call on"
-	case loopbackOnly:
-		return "listens only on loopback, as behind a proxy"
-	case halfCovered:
-		if d.Via != "" {
-			return fmt.Sprintf("may be in a VPN on %s that leaves out one of its addresses", d.Via)
-		}
-		return "is in a VPN that leaves out one of its addresses"
-	case leftVPN:
-		return "may have been in a VPN, and the node now goes out by " + nodes
-	}
-	return "must wait until the node knows where it is seen"
-}
-
-// explain returns the error that a program is told, or nil if its leases are not withheld.
-func (v verdict) explain(program string, f footing) error {
-	if v.standing != Withheld {
-		return nil
-	}
-	return fmt.Errorf("%w; %s", v.reason(program, f), advice(program, f))
-}
-
-func (v verdict) reason(program string, f footing) error {
+func (v verdict) reason(program string, at view) error {
 	var all []string
 	for _, d := range v.open {
-		all = append(all, d.describe(f))
+		via, node := cmp.Or(d.Via, "no way at all"), cmp.Or(at.exits[0].link(), "another way")
+		all = append(all, strings.NewReplacer("VIA", via, "NODE", node).Replace(reasons[d.Kind]))
 	}
 	return fmt.Errorf("%s %s, so %w", program, strings.Join(all, "; it also "), ErrWithheld)
 }
 
-func advice(program string, f footing) string {
-	words := []string{"lanternway confirm", program}
-	for _, ip := range f.addresses() {
-		words = append(words, ip.String())
+func (v verdict) fix(program string, at view) string {
+	addresses := cmp.Or(strings.Trim(fmt.Sprint(at.addresses()), "[]"), "ADDRESS")
+	confirm := fmt.Sprintf(`if members may see that address, run "lanternway confirm %s %s"`, program, addresses)
+	switch tunnel := at.tunnel(); {
+	case v.open[0].Kind == outdated:
+		return `run "ipfs routing reprovide"`
+	case v.open[0].isOfMachine() && at.Named(tunnel).Name != "":
+		return fmt.Sprintf("start the node with --interface %s, or %s", tunnel, confirm)
 	}
-	if len(words) == 2 {
-		words = append(words, "ADDRESS")
+	return "put both in the same VPN, or " + confirm
+}
+
+// observe remembers what the machine shows, and ends the confirmations that this outdates.
+func (s *state) observe(v view) {
+	s.HadTunnel = s.HadTunnel || len(v.Tunnels) > 0 || v.HasPolicy
+	for _, c := range v.Carriers {
+		s.noteCarrier(c.Name)
 	}
-	return fmt.Sprintf(`put both in the same VPN, or if members may see that address, run "%s"`, strings.Join(words, " "))
+	var kept []confirmation
+	for _, c := range s.Confirmations {
+		if c.follow(v) {
+			kept = append(kept, c)
+		}
+	}
+	s.Confirmations = kept
+}
+
+func (s *state) noteCarrier(name string) {
+	if len(s.Carriers) < 2 && !slices.Contains(s.Carriers, name) {
+		s.HadTunnel, s.Carriers = true, append(s.Carriers, name)
+	}
+}
+
+// noteBound takes a call's doubts. A tunnel that its program is bound to carries that one, whatever the routes say. So
+// the program's confirmations outside a tunnel end, unless the user has been shown this. One that is newly bound at its
+// port may be any program of its name. It reports whether any have ended.
+func (s *state) noteBound(from source, isNew bool, doubts []doubt, v view) bool {
+	before := len(s.Confirmations)
+	for _, d := range doubts {
+		isAnswer := func(c confirmation) bool { return c.isFor(from) && c.Doubt == d }
+		if d.Kind == bound && v.Named(d.Via).IsTunnel && !slices.ContainsFunc(s.Confirmations, isAnswer) {
+			s.noteCarrier(d.Via)
+			s.Confirmations = slices.DeleteFunc(s.Confirmations, func(c confirmation) bool {
+				mayBeIts := isNew && c.Program == from.Program && c.Peer == ""
+				return (mayBeIts || c.isFor(from)) && c.mayBeOutside() && c.Source == ""
+			})
+		}
+	}
+	return len(s.Confirmations) < before
+}
+
+// judge weighs the doubts about a source and about the machine against what the user has said.
+func (s *state) judge(id string, own map[string][]doubt, v view) verdict {
+	from, found := s.Sources[id], verdict{doubts: own[id], standing: Checking}
+	// An IPFS program repeats its files only once a day, so its last call speaks against its earlier ones too.
+	for _, d := range own[s.Latest[from.Peer]] {
+		if d.Kind != outdated {
+			found.doubts = with(found.doubts, d)
+		}
+	}
+	found.doubts = with(found.doubts, s.doubtAboutMachine(from, v))
+	found.open = slices.DeleteFunc(slices.Clone(found.doubts), func(d doubt) bool {
+		return slices.ContainsFunc(s.Confirmations, func(c confirmation) bool { return c.answers(id, from, d, v) })
+	})
+	if len(found.open) > 0 {
+		found.standing = Withheld
+		withdraws := func(d doubt) bool { return !d.isUnseen() || slices.Contains(own[id], d) }
+		found.mayStay = !slices.ContainsFunc(found.open, withdraws)
+	} else if v.isSure() {
+		found.standing = Published
+	}
+	return found
+}
+
+func (s *state) doubtAboutMachine(from source, v view) doubt {
+	// An interface that may be the home's line hides nothing from a program that has fallen out of another tunnel.
+	isVPN := v.Named(v.device).IsTunnel && !routes.MayBeLine(v.device)
+	isAnother := func(carrier string) bool { return carrier != v.device }
+	isWithinDevice := v.device != "" && (isVPN || !slices.ContainsFunc(s.Carriers, isAnother))
+	wasInside := slices.ContainsFunc(s.Confirmations, func(c confirmation) bool { return c.isFor(from) && c.Tunnel != "" })
+	switch {
+	case !s.HadTunnel, isWithinDevice, len(v.live()) == 0:
+		return doubt{}
+	case v.tunnel() != "":
+		return doubt{Kind: inTunnel}
+	case wasInside, len(v.Tunnels) == 0 && !v.HasPolicy:
+		return doubt{Kind: leftVPN}
+	case v.IsSelective:
+		return doubt{Kind: selective}
+	}
+	return doubt{Kind: inTunnel}
+}
+
+// doubtsAbout returns every doubt that a source's sockets leave by each of the node's public addresses.
+func (v view) doubtsAbout(s source, sys system) (doubts []doubt, _ error) {
+	isAnother := func(ip netip.Addr) bool { return !slices.Contains(v.addresses(), ip) }
+	for _, e := range v.live() {
+		isOtherVersion := func(g []origin.Binding) bool { return g[0].IP.Is6() != e.public.Is6() }
+		groups := slices.DeleteFunc(slices.Clone(s.Bound), isOtherVersion)
+		if len(groups) == 0 {
+			groups = s.Bound
+		}
+		if len(groups) == 0 && !s.IsBlind() {
+			groups = [][]origin.Binding{{{}}}
+		}
+		for _, group := range groups {
+			d, err := v.doubtOfGroup(e, group, s, sys)
+			if err != nil {
+				return nil, err
+			}
+			doubts = with(doubts, d)
+		}
+		doubts = with(doubts, doubt{Kind: kind(s.Unseen)})
+		if v.tunnel() != "" && v.tunnelOf(e) != v.tunnel() {
+			doubts = with(doubts, doubt{Kind: halfCovered})
+		}
+	}
+	if v.tunnel() != "" && slices.ContainsFunc(s.Shows, isAnother) {
+		doubts = append(doubts, doubt{Kind: outdated})
+	}
+	// Naming the node's address stands in for sockets that are elsewhere or cannot be told apart, and not for routes.
+	if slices.ContainsFunc(s.Named, func(ip netip.Addr) bool { return !isAnother(ip) }) {
+		isExcused := func(d doubt) bool { return d.Kind == bound || (d.isUnseen() && d.Kind != unseen) }
+		doubts = slices.DeleteFunc(doubts, isExcused)
+	}
+	return doubts, nil
+}
+
+// doubtOfGroup returns nothing if one of some sockets leaves by e.
+func (v view) doubtOfGroup(e exit, group []origin.Binding, s source, sys system) (found doubt, _ error) {
+	for _, b := range group {
+		// A VPN may come back with another address, or under another name.
+		isOnTheWay := e.link() != "" && (b.Interface == e.link() || v.Having(b.IP).Name == e.link())
+		switch isBound := b.Interface != "" || (b.IP.IsValid() && !b.IP.IsUnspecified()); {
+		case isOnTheWay && v.Named(e.link()).IsTunnel:
+			return doubt{}, nil
+		case isBound && !isOnTheWay:
+			found = cmp.Or(found, doubt{bound, cmp.Or(b.Interface, b.IP.String())})
+			continue
+		}
+		sender := routes.Sender{Is6: e.public.Is6(), User: s.User}
+		if v.HasPolicy && v.Having(b.IP).Name != "" {
+			sender.From = b.IP // Only a rule can route by that.
+		}
+		way, err := sys.way(v.Table, sender)
+		isSame := way.Link == e.way.Link && (way.Gateway == e.way.Gateway || way.Tunnel != "")
+		if err != nil || isSame {
+			return doubt{}, err
+		}
+		found = doubt{routed, way.Link}
+	}
+	return found, nil
+}
+
+func with(doubts []doubt, d doubt) []doubt {
+	if d.Kind == "" || slices.Contains(doubts, d) {
+		return doubts
+	}
+	return append(slices.Clip(doubts), d)
 }

@@ -26,6 +26,17 @@ var torrentName = regexp.MustCompile(`(?i)\.torrent(\.(added|loaded|imported|inv
 
 var errNoTorrent = errors.New("not a torrent: it does not begin like one, and may be a web page or an archive")
 
+// bookkeeping matches the files that clients keep beside their torrents: qBittorrent's and Deluge's, Transmission's,
+// rTorrent's, aria2's and µTorrent's.
+var bookkeeping = regexp.MustCompile(`(?i)(\.fastresume|(^|/)torrents\.state|(^|/)BT_backup/queue|[[:xdigit:]]{16}\.resume|` +
+	`\.torrent\.(rtorrent|libtorrent_resume)|\.aria2|(^|/)resume\.dat)(\.(bak|old|new|tmp))?$`)
+
+// ErrBookkeeping is why such a file is left out of a folder.
+var ErrBookkeeping = errors.New("a BitTorrent client's own record of its work, which it keeps rewriting")
+
+// IsBookkeeping reports whether a file in a folder is no content. Its path has slashes.
+func IsBookkeeping(path string) bool { return bookkeeping.MatchString(path) }
+
 // A Meaning is what a file stands for. Its Name is the one inside a torrent or a link.
 type Meaning struct {
 	lanternway.Content

@@ -160,7 +160,7 @@ func TestAStartRevivesNoLeaseAndAsksKuboInstead(t *testing.T) {
 	ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
 	book.Use(func(b ledger.Book) {
 		for _, row := range b.Leased() {
-			row.Sleep(-30 * time.Hour)
+			*row = row.Shift(-30*time.Hour, func(ledger.Offer) bool { return true })
 		}
 	})
 	if rt.CatchUp(t.Context()); leased(rt, cids(1)) > 0 || !asked.Load() {

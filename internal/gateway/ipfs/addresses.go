@@ -109,6 +109,9 @@ func (rt *Router) reachable(p provide) (addresses []multiaddr.Multiaddr) {
 		default:
 			a = slices.Concat(multiaddr.StringCast("/ip6/::"), rest)
 		}
+		if !slices.ContainsFunc(a, isRelay) && p.settings.excludes(a, public) {
+			continue
+		}
 		if a = slices.Concat(a, ending); !slices.ContainsFunc(addresses, a.Equal) {
 			addresses = append(addresses, a)
 		}
@@ -185,7 +188,7 @@ func (rt *Router) tendAddresses(ctx context.Context, wasInVPN bool) (isInVPN boo
 		if !k.isRunning(ctx) {
 			return wasInVPN
 		}
-		k.reprovide(ctx)
+		rt.reprovide(ctx, k)
 	}
 	return isInVPN
 }
@@ -204,7 +207,8 @@ func (rt *Router) hasGainedAddresses(ctx context.Context, k Kubo, id PeerID) boo
 	if k.call(ctx, "id", nil, &reply) != nil {
 		return false
 	}
-	now, had := rt.reachable(provide{id: id, addresses: reply.Addresses}), rt.gained
+	named := provide{id: id, addresses: reply.Addresses, settings: rt.settingsOf(ctx, id)}
+	now, had := rt.reachable(named), rt.gained
 	rt.gained = now
 	rt.wasBare.Store(isBare(now))
 	isNew := func(a multiaddr.Multiaddr) bool { return !slices.ContainsFunc(had, a.Equal) }

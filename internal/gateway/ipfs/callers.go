@@ -93,7 +93,8 @@ func (rt *Router) dial(ctx context.Context, k Kubo, c lanternway.Caller) {
 // names only that, and an introduction leads to its own port.
 func (rt *Router) behindRelays(ctx context.Context, p provide) []multiaddr.Multiaddr {
 	isRelayed := func(a multiaddr.Multiaddr) bool { return slices.ContainsFunc(a, isRelay) }
-	if k := rt.attached.get(); k.ID == p.id.String() && slices.ContainsFunc(p.addresses, isRelayed) {
+	k := rt.attached.get()
+	if k.ID == p.id.String() && p.settings.allowsUnsaid() && slices.ContainsFunc(p.addresses, isRelayed) {
 		return k.listening(ctx)
 	}
 	return nil

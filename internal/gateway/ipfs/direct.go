@@ -1,6 +1,7 @@
 package ipfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -69,23 +70,24 @@ func (rt *Router) hostsGoneFrom(key lanternway.Key) (ids []string) {
 func (rt *Router) noteHost(id PeerID, s lease.Standing) { rt.leases.Note(rt.lastOf(id), s) }
 
 // FindProviders returns the peers in one page of a key's records, and the cursor for the next if there is one.
+// Peers that come with an error are unconfirmed.
 func (rt *Router) FindProviders(ctx context.Context, key lanternway.Key, cursor string) ([]Peer, string, error) {
-	answer, err := rt.node.Find(ctx, key, lanternway.Query{Online: true, Cursor: cursor})
-	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
-		return nil, "", err
+	q := lanternway.Query{Online: true, Enough: lanternway.EnoughToFetch, Cursor: cursor}
+	answer, err := rt.node.Find(ctx, key, q)
+	if errors.Is(err, lanternway.ErrNotFound) {
+		return nil, "", nil
 	}
-	return rt.peersIn(ctx, answer, nil, maxPerHost), answer.Next, nil
+	answer.Records = withUnconfirmed(answer, err)
+	return rt.peersIn(ctx, answer, nil, maxPerHost), answer.Next, err
 }
 
-// FindPeer returns the addresses of a host or a node, or fails with [lanternway.ErrNotFound].
+// FindPeer returns the addresses of a host or a node, settled or not. It fails with [lanternway.ErrNotFound] only if it
+// is settled that there are none.
 func (rt *Router) FindPeer(ctx context.Context, id PeerID) ([]multiaddr.Multiaddr, error) {
 	answer, err := rt.locate(ctx, id)
-	if err != nil {
-		return nil, err
-	}
 	found := only(id, rt.peersIn(ctx, answer, nil, maxPerHost))
 	if len(found) == 0 || len(found[0].Addrs) == 0 {
-		return nil, lanternway.ErrNotFound
+		return nil, cmp.Or(err, lanternway.ErrNotFound)
 	}
 	return found[0].Addrs, nil
 }

@@ -88,8 +88,8 @@ func (rt *Router) reconnect(ctx context.Context, call egress.Call) {
 	var dialled sync.Map
 	for _, key := range k.Sought {
 		all.Go(func() {
-			answer, _ := rt.node.Find(ctx, key, lanternway.Query{Online: true}) // After a failure, Kubo asks again.
-			records := slices.DeleteFunc(slices.Clone(answer.Records), func(r lanternway.Record) bool {
+			answer, err := rt.node.Find(ctx, key, lanternway.Query{Online: true}) // After a failure, Kubo asks again.
+			records := slices.DeleteFunc(withUnconfirmed(answer, err), func(r lanternway.Record) bool {
 				return r.Owner == rt.node.Key()
 			})
 			answer.Records = records[:min(len(records), dialsPerKey)]

@@ -68,6 +68,7 @@ type Router struct {
 	isFleeting  func(netip.Addr) bool
 	broker      *meet.Broker
 	attached    attachment
+	settings    lastSettings
 	rules       network.Rules
 	maxLifetime time.Duration
 	mux         http.ServeMux
@@ -77,6 +78,8 @@ type Router struct {
 	published atomic.Int64
 	// wasBare says that the attached Kubo has had leases without an address, whatever its last call has named.
 	wasBare atomic.Bool
+	// silentSince is when the attached Kubo's RPC API stopped answering, or nil.
+	silentSince atomic.Pointer[time.Time]
 	// gained is for hasGainedAddresses alone.
 	gained []multiaddr.Multiaddr
 }
@@ -108,9 +111,13 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 // attached Kubo is asked to repeat its round if any of its own has run out. It returns when that is over.
 func (rt *Router) CatchUp(ctx context.Context) {
 	lapsed := rt.leases.ExcuseOneRound(lease.Router, KubosPeriod)
+	k := rt.attached.get()
+	if bare, err := multiaddr.NewMultiaddr("/p2p/" + k.ID); err == nil && rt.leases.HasAt(lease.Router, bare) {
+		rt.wasBare.Store(true) // Its later calls may have had addresses, and then only these leases show it.
+	}
 	// A Kubo that starts later sees by itself that its round is overdue.
-	if k := rt.attached.get(); lapsed[k.ID] {
-		k.reprovide(ctx)
+	if lapsed[k.ID] {
+		rt.reprovide(ctx, k)
 	}
 }
 
@@ -142,9 +149,29 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := h(w, r); err != nil {
 		status := statusOf(err)
+		tellReason(w, reasonOf(err))
+		if status == http.StatusTooManyRequests || status == http.StatusGatewayTimeout {
+			w.Header().Set("Retry-After", fmt.Sprint(retryAfter(err).Seconds()))
+		}
 		problem := map[string]any{"type": "about:blank", "title": http.StatusText(status), "status": status, "detail": err.Error()}
-		send(w, status, "application/problem+json", problem)
+		respond := func(w http.ResponseWriter) { send(w, status, "application/problem+json", problem) }
+		if errors.Is(err, lanternway.ErrBusy) {
+			door.Refuse(w, r, respond)
+		} else {
+			respond(w)
+		}
 	}
+}
+
+// retryAfter is how soon a call that has failed may succeed. Room for leases comes back only as others run out.
+func retryAfter(err error) time.Duration {
+	switch {
+	case errors.Is(err, lanternway.ErrBusy):
+		return time.Second
+	case errors.Is(err, lanternway.ErrTimedOut):
+		return 10 * time.Second
+	}
+	return time.Hour
 }
 
 func always(err error) handler {

@@ -65,7 +65,7 @@ func (rt *Router) putName(w http.ResponseWriter, r *http.Request) error {
 	name, err := parsePeerID(r.PathValue("name"))
 	if err != nil {
 		rt.Refusals.Note(err)
-		return err
+		return fmt.Errorf("%w: %w", errBadRecord, err)
 	}
 	if err = rt.takeName(w, r, name); err != nil {
 		err = fmt.Errorf("/ipns/%s: %w", r.PathValue("name"), err)

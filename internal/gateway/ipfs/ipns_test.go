@@ -74,7 +74,12 @@ func TestAnOldCopyAmongUnsureHoldersDoesNotMakeANameNotFound(t *testing.T) {
 		}
 		return n
 	}
-	if err := errors.Join(start().Close(), os.RemoveAll(filepath.Join(config.Dir, "store"))); err != nil {
+	// A founder on a copy from when it was alone is unsure of every key, and so is its newcomer.
+	original := config.Dir
+	closed := start().Close()
+	config.Dir = t.TempDir()
+	copied := os.CopyFS(config.Dir, os.DirFS(original))
+	if err := errors.Join(closed, copied, os.Chmod(filepath.Join(config.Dir, "identity.toml"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	n, secret, expires := start(), identity.Secret{7}, time.Now().Add(time.Hour)

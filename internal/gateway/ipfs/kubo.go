@@ -1,6 +1,7 @@
 package ipfs
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,10 @@ type Kubo struct {
 	ID string `json:"id"`
 	// API is where its RPC API is, on loopback.
 	API netip.AddrPort `json:"api"`
+	// Secret is the bearer token that attach has made for the node, if the RPC API needs one.
+	Secret string `json:"secret,omitempty"`
+	// ListFolders says that it announces only the roots of its pins, and that the node is to add what is in them.
+	ListFolders bool `json:"list_folders,omitempty"`
 	// Relays are those that it has been given. OwnRelays are the user's, and stay among them.
 	Relays    []string `json:"relays,omitempty"`
 	OwnRelays []string `json:"own_relays,omitempty"`
@@ -141,20 +146,48 @@ func (k Kubo) call(ctx context.Context, command string, args url.Values, reply a
 
 // await is call for a command that may take any time.
 func (k Kubo) await(ctx context.Context, command string, args url.Values, reply any) error {
+	body, err := k.open(ctx, command, args)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(io.LimitReader(body, maxRPCReply)).Decode(reply)
+}
+
+// RPCCommands are all that the node asks of Kubo.
+var RPCCommands = []string{
+	"config", "id", "key/list", "ls", "pin/ls", "routing/reprovide", "swarm/addrs/listen", "swarm/connect",
+}
+
+var (
+	errCommand  = errors.New("the command has failed")
+	errPassword = errors.New(`the attached Kubo wants a password; stop it, and run "lanternway attach kubo" again`)
+)
+
+// open returns the output of a command.
+func (k Kubo) open(ctx context.Context, command string, args url.Values) (io.ReadCloser, error) {
 	at := url.URL{Scheme: "http", Host: k.API.String(), Path: "/api/v0/" + command, RawQuery: args.Encode()}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, at.String(), nil)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if k.Secret != "" {
+		request.Header.Set("Authorization", "Bearer "+k.Secret)
 	}
 	response, err := rpcTransport.RoundTrip(request)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: Kubo answers %s", command, response.Status)
+	if response.StatusCode == http.StatusForbidden {
+		return nil, errPassword
 	}
-	return json.NewDecoder(io.LimitReader(response.Body, maxRPCReply)).Decode(reply)
+	var failure struct{ Message string }
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxRPCReply)).Decode(&failure) // Else there is the status.
+	return nil, fmt.Errorf("%s: %w: %s", command, errCommand, cmp.Or(failure.Message, response.Status))
 }
 
 // isRunning reports whether k is the program at its API's port, which another Kubo may have taken.
@@ -163,10 +196,15 @@ func (k Kubo) isRunning(ctx context.Context) bool {
 	return k.ID != "" && k.call(ctx, "id", nil, &reply) == nil && reply.ID == k.ID
 }
 
-// reprovide has k repeat its round now, if it is running, and returns when that is over.
-func (k Kubo) reprovide(ctx context.Context) {
-	if k.isRunning(ctx) {
-		_ = k.await(ctx, "routing/reprovide", nil, new(any)) // After a failure, there is its next round.
+// reprovide has k repeat its round now, if it is running, and returns when that is over. Kubo has deprecated the
+// command and offers no other, so the status shows a failure.
+func (rt *Router) reprovide(ctx context.Context, k Kubo) {
+	if !k.isRunning(ctx) {
+		return
+	}
+	err := k.await(ctx, "routing/reprovide", nil, new(any))
+	if errors.Is(err, errCommand) && ctx.Err() == nil {
+		rt.Refusals.Note(fmt.Errorf("some of Kubo's files may be unpublished until its next round: %w", err))
 	}
 }
 

@@ -49,6 +49,8 @@ type signedProvide struct {
 type provideResult struct {
 	Schema, Protocol string
 	AdvisoryTTL      time.Duration
+	// Pending says that the records are on the node's disk, and that nobody has waited for them to be saved.
+	Pending bool `json:",omitempty"`
 }
 
 // A provide is what a signedProvide comes to, once it has been checked.
@@ -57,6 +59,7 @@ type provide struct {
 	keys      []lanternway.Key
 	addresses []multiaddr.Multiaddr
 	lifetime  time.Duration
+	settings  announceSettings
 	// replaced are the public IPs among its addresses in whose place the node's is published.
 	replaced []netip.Addr
 	// slack and source are as in a lease. withheld says why that source is suspended, if it is.
@@ -83,10 +86,14 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			rt.Refusals.Note(err, p.keys...)
 			return err
 		}
+		p.keys = rt.withContents(r.Context(), p)
+		p.settings = rt.settingsOf(r.Context(), p.id)
 		p.addresses = append(p.addresses, rt.behindRelays(r.Context(), p)...)
 		call := egress.Call{Peer: p.id.String(), Named: p.endpoints()}
 		p.replaced, call.Shows = rt.othersIn(p)
-		p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
+		if p.settings.allowsUnsaid() {
+			p.addresses = append(p.addresses, behindNAT(p.addresses, door.CallerOf(r))...)
+		}
 		if earlier := rt.earlierAddresses(p); earlier != nil {
 			_, call.Shows = rt.othersIn(provide{id: p.id, addresses: earlier})
 		}
@@ -124,7 +131,7 @@ func (rt *Router) provide(w http.ResponseWriter, r *http.Request) error {
 			rt.carry(p)
 			return err
 		}
-		results = append(results, provideResult{"bitswap", bitswap, p.lifetime})
+		results = append(results, provideResult{"bitswap", bitswap, p.lifetime, p.entrusted})
 	}
 	send(w, http.StatusOK, "application/json", map[string]any{"ProvideResults": results})
 	return nil
@@ -310,6 +317,13 @@ func (rt *Router) lastOf(id PeerID) lease.Held {
 // earlierAddresses returns those of a program's last call, if they are to stand in for the ones in p.
 func (rt *Router) earlierAddresses(p provide) []multiaddr.Multiaddr {
 	last := rt.lastOf(p.id).Addresses
+	isUnwanted := slices.ContainsFunc(last, func(a multiaddr.Multiaddr) bool {
+		a, _ = splitPeerID(a)
+		return p.settings.excludes(a, rt.node.Summary().Addresses)
+	})
+	if isUnwanted || len(p.settings.Announce) > 0 {
+		return nil // The settings, and not a missing link, are why it names fewer.
+	}
 	if rt.isLinkless(p, rt.reachable(p), last) && !rt.areOutdated(p.id, last) {
 		return last
 	}

@@ -56,11 +56,19 @@ type Door string
 const (
 	Router  Door = "router"
 	Tracker Door = "tracker"
+	Shares  Door = "shares"
+	// Visitors is the public tracker's. It bounds its own keys, by the pace at which it takes leases.
+	Visitors Door = "visitors"
 )
 
 func (d Door) writer() record.Writer {
-	if d == Router {
+	switch d {
+	case Router:
 		return record.Router
+	case Shares:
+		return record.Share
+	case Visitors:
+		return record.Visitors
 	}
 	return record.Tracker
 }
@@ -82,6 +90,8 @@ type Lease struct {
 	Partial bool `json:"partial,omitempty"`
 	// Public says that a torrent has been announced to a URL which is not for one that may be private.
 	Public bool `json:"-"`
+	// Unanswered says that the program's last call has failed, after which it may stay away for longer than Lifetime.
+	Unanswered bool `json:"-"`
 	// Lifetime does not count the time for which the machine sleeps. It may be longer than a record's.
 	Lifetime time.Duration `json:"lifetime"`
 	// Slack spares a publish: a lease that the program has already will do, if it
@@ -113,6 +123,8 @@ type Held struct {
 	// Inherited says that the lease was made of an earlier release's offer, which may as well have been the user's.
 	Inherited bool `json:"inherited,omitempty"`
 
+	// earlier is as in a [ledger.Offer].
+	earlier bool
 	// round is that of [Table.EndSilent] in which the program last asked. It is 0 after a restart.
 	round int32
 	// quiet counts the rounds of silence before that one, which outlast a restart.
@@ -144,11 +156,12 @@ type (
 		Program string         `json:"program,omitempty"`
 		At      netip.AddrPort `json:"at,omitzero"`
 		// Age is how long the client had held the lease when it last asked. Unlike a date, a sleep leaves it true.
-		Age       time.Duration `json:"age,omitempty"`
-		Inherited bool          `json:"inherited,omitempty"`
-		Stopped   int64         `json:"stopped,omitempty"`
-		Quiet     int32         `json:"quiet,omitempty"`
-		Public    bool          `json:"public,omitempty"`
+		Age        time.Duration `json:"age,omitempty"`
+		Inherited  bool          `json:"inherited,omitempty"`
+		Stopped    int64         `json:"stopped,omitempty"`
+		Quiet      int32         `json:"quiet,omitempty"`
+		Public     bool          `json:"public,omitempty"`
+		Unanswered bool          `json:"unanswered,omitempty"`
 	}
 	memo struct {
 		standing Standing
@@ -159,12 +172,12 @@ type (
 
 func offersOf(leases []Held) (offers []ledger.Offer) {
 	for _, h := range leases {
-		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public}
+		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public, h.Unanswered}
 		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
 			Client: h.Client, Source: h.Source, Partial: h.Partial, Carried: h.Carried, Inherited: h.Inherited,
-			Note: string(text), Memo: memo{h.Standing, h.round, h.Place},
+			Earlier: h.earlier, Note: string(text), Memo: memo{h.Standing, h.round, h.Place},
 		})
 	}
 	return offers
@@ -185,7 +198,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 			Key: key, Until: time.UnixMilli(o.Until), Carried: o.Carried, Standing: m.standing, Inherited: n.Inherited,
 		}
 		h.Since, h.round, h.stopped = h.heard().Add(-n.Age), m.round, n.Stopped
-		h.quiet, h.Public = n.Quiet, n.Public
+		h.quiet, h.Public, h.Unanswered, h.earlier = n.Quiet, n.Public, n.Unanswered, o.Earlier
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/record"
@@ -57,6 +59,16 @@ func (t *Table) Downloads() []Held {
 	leases := slices.Concat(t.byKey(Tracker, func(o ledger.Offer, _ time.Time) bool { return o.Partial })...)
 	slices.SortStableFunc(leases, byHeard)
 	return slices.DeleteFunc(leases, func(h Held) bool { return !h.Partial })
+}
+
+// HasAt reports whether any lease through a door has just the given address.
+func (t *Table) HasAt(d Door, address multiaddr.Multiaddr) (has bool) {
+	binary := address.Bytes()
+	isAt := func(o ledger.Offer, now time.Time) bool {
+		return o.Live(now) && len(o.Addresses) == 1 && slices.Equal(o.Addresses[0], binary)
+	}
+	t.visit(d, isAt, func(ledger.Book, record.Key, time.Time) { has = true })
+	return has
 }
 
 // Carry extends a client's leases as if it had asked for each again, unless that gains less than slack.
@@ -149,8 +161,10 @@ func (t *Table) Sources() map[string]int {
 		return maps.Clone(c.counts)
 	}
 	c.counts = map[string]int{}
+	rows := 0
 	t.use(func(b ledger.Book, now time.Time) {
 		for _, row := range b.Leased() {
+			rows++
 			for _, w := range row.Words {
 				for _, o := range w.Offers {
 					if o.NeedsPermit() && o.Live(now) {
@@ -160,7 +174,7 @@ func (t *Table) Sources() map[string]int {
 			}
 		}
 	})
-	if t.HasLibrary(Router) || t.HasLibrary(Tracker) {
+	if rows > LibraryKeys {
 		c.stands = time.Now().Add(censusAge)
 	}
 	return maps.Clone(c.counts)

@@ -110,7 +110,8 @@ func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Du
 
 // checkRoom fails if a lease in row would be one key too many for a door.
 func (t *Table) checkRoom(b ledger.Book, row *ledger.Row, d Door) error {
-	if !row.Leases(d.writer(), b.Setting().Now) && b.LeasedKeys(d.writer()) >= t.MaxKeys[d] {
+	most, isLimited := t.MaxKeys[d]
+	if isLimited && !row.Leases(d.writer(), b.Setting().Now) && b.LeasedKeys(d.writer()) >= most {
 		return fmt.Errorf("%w: a node publishes at most %d for this kind of program", ErrFull, t.MaxKeys[d])
 	}
 	return nil
@@ -123,6 +124,7 @@ func (h Held) willDo(next Held) bool {
 
 func (h Held) extendedBy(next Held) Held {
 	next.Since, next.Standing, next.Place = h.Since, h.Standing, max(h.Place, next.Place)
+	next.Unanswered = h.Unanswered
 	if h.Lifetime == next.Lifetime && h.heard().After(next.heard()) {
 		next.Until = h.Until // The clock may be slow. If it is right, the ledger sees to that.
 	}
@@ -181,7 +183,7 @@ func running(leases []Held, now time.Time) []Held {
 func remember(row *ledger.Row, l Lease, m memo) {
 	offers := row.Word(l.Door.writer()).Offers
 	if at := slices.IndexFunc(offers, func(o ledger.Offer) bool { return o.Client == l.Client }); at >= 0 {
-		offers[at].Memo = m
+		offers[at].Memo, offers[at].Earlier = m, false
 	}
 }
 
@@ -261,6 +263,18 @@ func (t *Table) Note(h Held, s Standing) {
 		leases := leasesIn(row, h.Door)
 		if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
 			remember(row, h.Lease, memo{s, leases[at].round, leases[at].Place})
+		}
+	})
+}
+
+// NoteUnanswered sets that field of a client's lease, if there is one. It takes no publish.
+func (t *Table) NoteUnanswered(key lanternway.Key, d Door, client string, unanswered bool) {
+	t.use(func(b ledger.Book, _ time.Time) {
+		for _, h := range leasesIn(b.Row(recordKey(key)), d) {
+			if h.Client == client && h.Unanswered != unanswered {
+				h.Key = key
+				amend(b, h, func(h *Held) { h.Unanswered = unanswered })
+			}
 		}
 	})
 }

@@ -24,7 +24,7 @@ var ErrMayBePrivate = errors.New(
 var ErrNoPort = errors.New(
 	"this client takes no connections, as behind a proxy, so the node will not publish its address for it")
 
-// ErrNotHeld is why an announce is not published that its own client has disproved.
+// ErrNotHeld is why an announce is not published that its own client has not borne out.
 var ErrNotHeld = errors.New("the client takes no peers for this torrent, so a stranger may have forged the announce")
 
 // reasons are tried in order, and the last takes every other error.
@@ -50,7 +50,7 @@ var reasons = []struct {
 		"no-port", "It still gets peers. To be found as well, it must listen at a port, without a proxy.",
 	}},
 	{ErrNotHeld, false, Reason{
-		"not-held", `If the torrent is yours, run "lanternway attach" or raise its limit on connections, and have the client announce it again.`,
+		"not-held", `If the torrent is yours, run "lanternway attach", or let the node connect to the client, and have it announce again.`,
 	}},
 	{ErrMayBePrivate, false, Reason{"may-be-private", `Run "lanternway attach" again.`}},
 	{door.ErrToken, false, Reason{"token", "If the program is yours, give it the token from the node's token file."}},

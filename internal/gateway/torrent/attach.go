@@ -2,17 +2,11 @@ package torrent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/cookiejar"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/door"
@@ -21,31 +15,66 @@ import (
 
 // A Client is a running BitTorrent program, by way of its remote control.
 type Client interface {
+	// settings comes before any other call.
+	settings(context.Context) (settings, error)
 	torrents(context.Context) ([]torrent, error)
-	// port returns where it listens for peers.
-	port(context.Context) (uint16, error)
+	// states returns that of each torrent by its id, and takes one call.
+	states(context.Context) (map[string]state, error)
+	// reread returns t with the trackers that it has now.
+	reread(ctx context.Context, t torrent) (torrent, error)
 	// add gives the tracker a tier of its own. Within a tier a client uses only one
 	// tracker (BEP 12), so ours would either go unused or take the place of another.
 	add(ctx context.Context, t torrent, url string) error
 	remove(ctx context.Context, t torrent, url string) error
+	// announce has it announce a torrent as soon as it may.
+	announce(ctx context.Context, t torrent) error
+}
+
+type settings struct {
+	// port is where it listens for peers.
+	port uint16
+	// firstTierOnly names the setting under which it asks a later tier only if the earlier ones fail, if that is so.
+	firstTierOnly string
+	// suspects are sentences about settings that can keep every announce from the node.
+	suspects []string
 }
 
 type torrent struct {
 	File
 	// id is what the client knows it by.
 	id string
-	// trackers are URLs, and tiers is how many tiers they are in.
+	// trackers are URLs. tiers has the tier of each, and heard what the client last made of an announce to it.
 	trackers []string
-	tiers    int
+	tiers    map[string]int
+	heard    map[string]string
 	// unread marks a magnet link whose metadata has not come, so that Private is not known.
 	unread bool
+	state  state
 }
 
-// ErrLogin means that a client wants a user name and password, or others than it was given.
-var ErrLogin = errors.New("the client refuses the login")
+// A state says whether a client announces a torrent.
+type state int
 
-// ErrRefused means that a client turns the caller away, whatever its login.
-var ErrRefused = errors.New("the client refuses this caller")
+const (
+	paused state = iota
+	// queued is also for one that is being checked.
+	queued
+	running
+)
+
+// addTracker is for a listing.
+func (t *torrent) addTracker(url string, tier int, heard string) {
+	if t.trackers == nil {
+		t.tiers, t.heard = map[string]int{}, map[string]string{}
+	}
+	t.trackers, t.tiers[url], t.heard[url] = append(t.trackers, url), tier, heard
+}
+
+// A Failure is a torrent that a client would not change.
+type Failure struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
 
 // A Result says what became of a client's torrents.
 type Result struct {
@@ -54,6 +83,8 @@ type Result struct {
 	Unchanged int `json:"unchanged"`
 	// Replaced are those of the changed that had the tracker under another URL.
 	Replaced int `json:"replaced"`
+	// NeedsRestart says that those are so many that the client is held up by its announces to the old URL.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
 	// Private were left alone, and so were Unread, which are magnet links that may turn out to be private.
 	Private int `json:"private"`
 	Unread  int `json:"unread"`
@@ -61,11 +92,16 @@ type Result struct {
 	Waiting int `json:"waiting"`
 	// Cleared are private torrents that had been given the tracker before that was known, and have lost it.
 	Cleared int `json:"cleared"`
+	// Failed could not be changed. The others were all the same.
+	Failed []Failure `json:"failed,omitempty"`
+	Proof
 	// Names has what the torrents that now have the tracker are called.
 	Names map[lanternway.Key]string `json:"-"`
 	// Detached has the keys of the torrents that are not to be published for the client, whose Port that is.
 	Detached []lanternway.Key `json:"-"`
 	Port     uint16           `json:"-"`
+
+	settings settings
 }
 
 // Attach makes announceURL a tracker of each public torrent in c. The aliases are other URLs of the same
@@ -95,9 +131,12 @@ func Attach(
 				r.Private++
 				continue
 			}
-			r.Cleared, r.Detached = r.Cleared+1, append(r.Detached, t.Keys...)
-			if err := remove(ctx, c, t, given); err != nil {
+			r.Detached = append(r.Detached, t.Keys...)
+			done, err := r.change(ctx, c, t, given, "")
+			if err != nil {
 				return r, err
+			} else if done {
+				r.Cleared++
 			}
 			continue
 		case len(named) > 0 || !t.unread:
@@ -107,13 +146,19 @@ func Attach(
 		default:
 			want, r.Waiting = unread(aliases)[0], r.Waiting+1
 		}
-		has := len(t.trackersAt(want)) > 0
 		others := slices.DeleteFunc(slices.Concat(named, guessed), func(url string) bool { return url == want })
-		if err := replace(ctx, c, t, others, want); err != nil {
-			return r, err
+		isChanged := len(others) > 0 || !t.hasAlone(want, others)
+		if isChanged {
+			done, err := r.change(ctx, c, t, others, want)
+			if err != nil {
+				return r, err
+			} else if !done {
+				continue
+			}
 		}
-		r.count(!has || len(others) > 0)
+		r.count(isChanged)
 		r.Replaced += min(len(others), 1)
+		r.expect(t, want, others, isChanged)
 		for _, key := range t.Keys {
 			r.Names[key] = t.Name
 		}
@@ -159,19 +204,23 @@ func Detach(ctx context.Context, c Client, isOurs func(url string) bool) (r Resu
 			r.Private++
 			continue
 		}
-		if err := remove(ctx, c, t, ours); err != nil {
+		if len(ours) == 0 {
+			r.count(false)
+		} else if done, err := r.change(ctx, c, t, ours, ""); err != nil {
 			return r, err
+		} else if done {
+			r.count(true)
 		}
-		r.count(len(ours) > 0)
 	}
 	return r, nil
 }
 
 func (r *Result) begin(ctx context.Context, c Client) (all []torrent, err error) {
-	if all, err = c.torrents(ctx); err == nil {
-		r.Port, err = c.port(ctx)
+	r.settings, err = c.settings(ctx)
+	if err == nil {
+		all, err = c.torrents(ctx)
 	}
-	r.Names = map[lanternway.Key]string{}
+	r.Names, r.Port = map[lanternway.Key]string{}, r.settings.port
 	return all, err
 }
 
@@ -183,13 +232,46 @@ func (r *Result) count(changed bool) {
 	}
 }
 
+// change takes the old trackers off t and gives it the one that is wanted, if any. It reads them back, since a client
+// may say that it has done what it has not. A torrent at which the client fails is noted, and is no error.
+func (r *Result) change(ctx context.Context, c Client, t torrent, old []string, want string) (done bool, err error) {
+	var now torrent
+	err = replace(ctx, c, t, old, want)
+	if err == nil {
+		now, err = c.reread(ctx, t)
+	}
+	isAsWanted := len(now.trackersAt(old...)) == 0 && (want == "" || len(now.trackersAt(want)) > 0)
+	if err == nil && !isAsWanted {
+		if tr, ok := c.(*transmission); ok && tr.renameFile(ctx, t) {
+			return r.change(ctx, c, now, now.trackersAt(old...), want)
+		}
+		err = fmt.Errorf("%w that it has changed the trackers, but has not; remove the torrent and add it anew", errDeclined)
+	}
+	if errors.Is(err, errDeclined) {
+		r.Failed = append(r.Failed, Failure{t.Name, err.Error()})
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// hasAlone reports whether t has a tracker in a tier of its own, apart from those that are leaving.
+func (t torrent) hasAlone(url string, leaving []string) bool {
+	tier, known := t.tiers[url]
+	isRival := func(other string) bool {
+		return other != url && t.tiers[other] == tier && !slices.Contains(leaving, other)
+	}
+	return slices.Contains(t.trackers, url) && !(known && slices.ContainsFunc(t.trackers, isRival))
+}
+
 // replace adds the new URL first, so that a call which is cut short leaves the torrent with one. But Transmission 4.0
-// refuses a URL that differs from another only in its query, so such twins go before.
+// refuses a URL that differs from another only in its query, so such twins go before. So does the URL itself, if it has
+// to move to a tier of its own.
 func replace(ctx context.Context, c Client, t torrent, old []string, want string) error {
-	if len(t.trackersAt(want)) > 0 {
+	if want == "" || t.hasAlone(want, old) {
 		return remove(ctx, c, t, old)
 	}
-	var twins, others []string
+	twins := t.trackersAt(want)
+	var others []string
 	_, refusesTwins := c.(*transmission)
 	for _, u := range old {
 		if refusesTwins && strings.Split(u, "?")[0] == strings.Split(want, "?")[0] {
@@ -246,49 +328,4 @@ func hostOf(u string) string {
 
 func (t torrent) trackersAt(urls ...string) []string {
 	return slices.DeleteFunc(slices.Clone(t.trackers), func(url string) bool { return !slices.Contains(urls, url) })
-}
-
-// newHTTP takes no proxy from the environment, since a password goes with each call.
-func newHTTP() *http.Client {
-	jar, _ := cookiejar.New(nil) // It has no options to fail on.
-	return &http.Client{Transport: new(http.Transport), Jar: jar, Timeout: time.Minute}
-}
-
-func send(c *http.Client, r *http.Request) (*http.Response, error) {
-	response, err := c.Do(r)
-	return response, explainSilence(r, err)
-}
-
-func explainSilence(r *http.Request, err error) error {
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the client at %s has not answered in time, so it may be paused, busy or stuck", r.URL.Host)
-	}
-	return err
-}
-
-// maxReason is more than a client's page about a refusal has.
-const maxReason = 4 << 10
-
-var markup = regexp.MustCompile(`<[^>]*>`)
-
-// readReply decodes a response's JSON into reply, unless that is nil.
-func readReply(response *http.Response, reply any) error {
-	body, err := io.ReadAll(response.Body)
-	at := url.URL{Scheme: response.Request.URL.Scheme, Host: response.Request.URL.Host, Path: response.Request.URL.Path}
-	// Both clients say why they turn a caller away, such as a whitelist or a ban. qBittorrent says nothing of a login.
-	reason := strings.Join(strings.Fields(markup.ReplaceAllString(string(body[:min(len(body), maxReason)]), " ")), " ")
-	reason = strings.TrimSuffix(reason, http.StatusText(response.StatusCode))
-	switch status := response.StatusCode; {
-	case err != nil:
-		return explainSilence(response.Request, err)
-	case status == http.StatusUnauthorized, status == http.StatusForbidden && reason == "":
-		return ErrLogin
-	case status == http.StatusForbidden, status == http.StatusMisdirectedRequest:
-		return fmt.Errorf("%w: %.400q", ErrRefused, reason)
-	case status/100 != 2:
-		return fmt.Errorf("%v answers %q", &at, response.Status)
-	case reply != nil && json.Unmarshal(body, reply) != nil:
-		return fmt.Errorf("some other program answers at %v", &at)
-	}
-	return nil
 }

@@ -85,15 +85,22 @@ type fakeClient struct {
 
 func (c *fakeClient) torrents(context.Context) ([]torrent, error) { return []torrent{c.torrent}, nil }
 
-func (c *fakeClient) port(context.Context) (uint16, error) { return 6881, nil }
+func (c *fakeClient) settings(context.Context) (settings, error) { return settings{port: 6881}, nil }
+
+func (c *fakeClient) states(context.Context) (map[string]state, error) { return nil, nil }
+
+func (c *fakeClient) reread(context.Context, torrent) (torrent, error) { return c.torrent, nil }
+
+func (c *fakeClient) announce(context.Context, torrent) error { return nil }
 
 func (c *fakeClient) add(_ context.Context, _ torrent, url string) error {
-	c.done = append(c.done, "+"+url)
+	c.done, c.trackers = append(c.done, "+"+url), append(slices.Clone(c.trackers), url)
 	return nil
 }
 
 func (c *fakeClient) remove(_ context.Context, _ torrent, url string) error {
 	c.done = append(c.done, "-"+url)
+	c.trackers = slices.DeleteFunc(slices.Clone(c.trackers), func(other string) bool { return other == url })
 	return nil
 }
 

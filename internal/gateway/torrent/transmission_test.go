@@ -19,7 +19,7 @@ func attachTo(t *testing.T, rpc http.HandlerFunc) error {
 	server := httptest.NewServer(rpc)
 	defer server.Close()
 	at, _ := url.Parse(server.URL)
-	_, err := Attach(t.Context(), Transmission(*at), announceAt, nil, ignoreNames)
+	_, err := Attach(t.Context(), Transmission(Remote{URL: *at}), announceAt, nil, ignoreNames)
 	return err
 }
 
@@ -81,7 +81,7 @@ func TestAClientThatHangsIsSaidTo(t *testing.T) {
 			<-over
 		}))
 		at, _ := url.Parse(server.URL)
-		for _, client := range []Client{Transmission(*at), QBittorrent(*at)} {
+		for _, client := range []Client{Transmission(Remote{URL: *at}), QBittorrent(Remote{URL: *at})} {
 			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 			if _, err := Attach(ctx, client, server.URL, nil, ignoreNames); err == nil || !strings.Contains(err.Error(), "paused, busy or stuck") {
 				t.Errorf("%T: %v", client, err)

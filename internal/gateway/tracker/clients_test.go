@@ -193,8 +193,9 @@ func TestADownloadWaitsOutABusyMoment(t *testing.T) {
 	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
 		node.busyUntil = time.Now().Add(time.Hour)
 		began := time.Now()
-		if r := ask(t, tracker, 0, starved); r.Warning == "" || time.Since(began) > busyWait+time.Second {
-			t.Errorf("after %v it got %+v", time.Since(began), r)
+		got := get(tracker, hash+"&port=6881&"+starved).Body.String()
+		if !strings.Contains(got, "the lookup failed") || time.Since(began) > 8*time.Second {
+			t.Errorf("after %v it got %q", time.Since(began), got)
 		}
 	})
 }

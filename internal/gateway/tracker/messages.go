@@ -28,14 +28,20 @@ type announce struct {
 	torrent string
 	// client tells it from others, and program is what it calls itself.
 	client, program string
+	// isUnknownClient says that it behaves like a client, though its user agent is none of theirs.
+	isUnknownClient bool
 	// at is where the node can reach it, and is zero if the port is not the client's own.
 	at netip.AddrPort
+	// proofAt is set if it also listens on loopback, where it can be called from many addresses.
+	proofAt netip.AddrPort
 	// beside is its machine's address, if the node's own may not lead there.
 	beside netip.Addr
 	event  string
 	want   int
 	// downloading says that the client lacks something, and starved that it has also received nothing.
 	downloading, starved bool
+	// repeatsStart says that an earlier start of rtorrent's has been published, and has had no answer.
+	repeatsStart bool
 	// idle says that it has neither received nor sent anything.
 	idle bool
 	// unread says that the URL has the parameter Unread, and mayBePrivate that the client has since got the metadata.
@@ -92,7 +98,7 @@ func parseAnnounce(r *http.Request) (a announce, err error) {
 	}
 	a.port, a.event, a.want = uint16(port), query.Get("event"), maxPeers
 	a.torrent = cmp.Or(fmt.Sprintf("%.32s", query.Get("key")), a.hash)
-	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", r.UserAgent())), "/")
+	a.program, _, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%.32s", agentOf(r))), "/")
 	if s := query.Get("numwant"); s != "" {
 		want, err := strconv.Atoi(s)
 		if err != nil {
@@ -124,10 +130,17 @@ type reply struct {
 	Peers      []byte `bencode:"peers"`
 	Peers6     []byte `bencode:"peers6"`
 	Warning    string `bencode:"warning message,omitempty"`
+
+	unconfirmed bool
 }
 
 func (r *reply) describe(s swarm) {
-	r.Complete, r.Incomplete = new(len(s.seeders)), new(len(s.downloaders))
+	r.unconfirmed = s.doubt != nil
+	if r.unconfirmed {
+		r.warn(unconfirmedWarning(s.doubt))
+	} else {
+		r.Complete, r.Incomplete = new(len(s.seeders)), new(len(s.downloaders))
+	}
 	for _, p := range s.peers {
 		if p.Addr().Is4() {
 			r.Peers = appendCompact(r.Peers, p)
@@ -135,6 +148,14 @@ func (r *reply) describe(s swarm) {
 			r.Peers6 = appendCompact(r.Peers6, p)
 		}
 	}
+}
+
+// warn adds to the one warning that a reply can have.
+func (r *reply) warn(text string) {
+	if r.Warning != "" {
+		text = r.Warning + "; " + text
+	}
+	r.Warning = text
 }
 
 func appendCompact(b []byte, p netip.AddrPort) []byte {

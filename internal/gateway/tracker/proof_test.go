@@ -22,8 +22,7 @@ func TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished(t *testing.T) {
 		}{
 			{"a real torrent", 0, 6881, "6881"},
 			{"a forged one", 2000, 6881, ""},
-			{"one of a client that shakes no hands", 1, 7000, "7000"},
-			{"its next", 2, 7000, "7000"},
+			{"one of a client that shakes no hands", 1, 7000, ""},
 		} {
 			if told := seed(tracker, c.torrent, c.port, "User-Agent", "aria2/1.36"); clientsOn(tracker, c.torrent) != c.want || told != (c.want != "") {
 				t.Errorf("%s has the clients %q, and is said to be published: %t", c.what, clientsOn(tracker, c.torrent), told)
@@ -51,16 +50,48 @@ func TestAnAttachedTorrentIsPublishedThoughLibtorrentHasNoRoomForAHandshake(t *t
 }
 
 func TestAClientThatLetsHandshakesTimeOutHoldsUpOnlyOneAnnounce(t *testing.T) {
-	roomStory(t, func(t *testing.T, tracker *Tracker) {
+	swarmStory(t, 0, func(t *testing.T, node *swarmNode, tracker *Tracker, _ <-chan time.Time) {
+		node.names = map[lanternway.Key]string{numbered(19): "attached"}
 		seed(tracker, 0, 6881, "User-Agent", "Transmission/3.00")
 		tracker.room.has = func(ctx context.Context, _ netip.AddrPort, _ string) bool {
 			<-ctx.Done()
 			return false
 		}
+		first := time.Now()
+		if seed(tracker, 100, 6881, "User-Agent", "Transmission/3.00"); time.Since(first) > 8*time.Second {
+			t.Errorf("the first announce is held up for %v", time.Since(first))
+		}
+		time.Sleep(maxTimeouts * proofTime)
 		began := time.Now()
 		for torrent := range 20 {
-			if !seed(tracker, torrent, 6881, "User-Agent", "Transmission/3.00") || time.Since(began) > proofTime {
+			if seed(tracker, torrent, 6881, "User-Agent", "Transmission/3.00") != (torrent == 0) || time.Since(began) > 0 {
 				t.Fatalf("torrent %d has the clients %q after %v", torrent, clientsOn(tracker, torrent), time.Since(began))
+			}
+		}
+	})
+}
+
+func TestATorrentWhoseHandshakeTimedOutIsPublishedWithoutAnotherAnnounce(t *testing.T) {
+	const running, stopped, detached, forged = 1, 2, 3, forgedTorrent
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		has, wakes := tracker.room.has, time.Now().Add(time.Minute)
+		tracker.room.has = func(ctx context.Context, at netip.AddrPort, hash string) bool {
+			if time.Now().Before(wakes) {
+				<-ctx.Done()
+				return false
+			}
+			return has(ctx, at, hash)
+		}
+		for _, torrent := range []int{running, stopped, detached, forged} {
+			seed(tracker, torrent, 6881, "User-Agent", "qBittorrent/4.5.2")
+		}
+		time.Sleep(15 * time.Second)
+		get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&event=stopped", stopped), "User-Agent", "qBittorrent/4.5.2")
+		tracker.Release(t.Context(), []lanternway.Key{numbered(detached)}, "qbittorrent", 6881)
+		time.Sleep(time.Until(wakes) + mannerTime + minInterval)
+		for _, torrent := range []int{running, stopped, detached, forged} {
+			if got := clientsOn(tracker, torrent); (got != "") != (torrent == running) {
+				t.Errorf("torrent %d has the clients %q", torrent, got)
 			}
 		}
 	})
@@ -102,7 +133,7 @@ func TestSlowHandshakesHoldUpNoBurstOfRealAnnouncesAndLetInNoBurstOfForgedOnes(t
 			began, isReal := time.Now(), first == 0
 			for torrent := range 150 {
 				all.Go(func() {
-					get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&numwant=0", first+torrent), "User-Agent", "Transmission/3.00")
+					get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&numwant=0", first+torrent), "User-Agent", "Transmission/3.00", "From", onLoopback)
 				})
 			}
 			if all.Wait(); len(tracker.leases.ByKey(lease.Tracker)) != 150 || (isReal && time.Since(began) > 3*time.Second) {

@@ -26,17 +26,23 @@ const proofTime = 4 * time.Second
 // But a client shakes hands only for a torrent that it has. When room is short, it is asked to.
 type room struct {
 	leases *lease.Table
-	// has and serves ask a client whether it knows a torrent, and whether that is running.
-	has, serves func(ctx context.Context, client netip.AddrPort, hash string) bool
+	// has, hasInClear and hasByUTP ask a client whether it knows a torrent, and serves whether that is running.
+	has, hasInClear, hasByUTP, serves func(ctx context.Context, client netip.AddrPort, hash string) bool
+	// disowns asks it whether it gives an unknown hash as its reason for a refusal.
+	disowns func(ctx context.Context, client netip.AddrPort, hash string) bool
 
 	manners  manners
 	suspects suspects
 	// turns have one handshake at a time go to a port, since Transmission takes no more from one address.
 	turns [64]chan struct{}
+	// lanes has a token for each handshake that comes from an address of its own.
+	lanes chan struct{}
 }
 
 func newRoom(leases *lease.Table) *room {
-	r := &room{leases: leases, has: hasTorrent, serves: servesTorrent}
+	r := &room{leases: leases, has: hasTorrent, hasInClear: hasTorrentInClear, serves: servesTorrent}
+	r.hasByUTP, r.disowns = hasTorrentByUTP, disownsByUTP
+	r.lanes = make(chan struct{}, maxSpread)
 	r.manners.of = recent.New[netip.AddrPort, *manner](maxProven)
 	for i := range r.turns {
 		r.turns[i] = make(chan struct{}, 1)
@@ -132,6 +138,7 @@ func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
 // restarted on another, or have announced the one that its router gave it. If from has the addresses of its machine, clients on others stay.
 // Without them, a key that is still announced from several machines stays, since there is no telling which is meant.
 func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16, from ...netip.Addr) (released int, err error) {
+	t.unproven.forget(keys)
 	gone := map[netip.AddrPort]bool{{}: true}
 	isGone := func(at netip.AddrPort) bool {
 		if _, tried := gone[at]; !tried {

@@ -103,6 +103,7 @@ func TestAMagnetLinkThatMayBePrivateIsNotPublishedAsASeed(t *testing.T) {
 
 func TestReleaseEndsOneClientsLeases(t *testing.T) {
 	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return true }
 		seed(tracker, 0, 6881, "User-Agent", "qBittorrent/4.5.2")
 		seed(tracker, 0, 51413, "User-Agent", "Transmission/3.00")
 		tracker.leases.Hold(numbered(0), lease.Lease{Door: lease.Tracker, Client: "40000", Program: "qbittorrent", Lifetime: time.Hour})

@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -15,18 +14,16 @@ const scrapeTime = 9 * time.Second
 
 const scrapePeriod = 30 * time.Minute
 
-// scrape counts the members of each torrent that it is asked about. It leaves out those whose lookup fails or does not
+// scrape counts the members of each torrent that it is asked about. It leaves out those whose lookup does not settle or
 // get its turn in time, and a client then shows what it knew before. Lists take turns, and hold up no announce.
 func (t *Tracker) scrape(request *http.Request) (any, error) {
-	var keys []lanternway.Key
-	for _, hash := range request.URL.Query()["info_hash"] {
-		if len(hash) != hashSize {
-			return nil, errHash
-		}
-		keys = append(keys, keyOf(hash))
+	hashes, err := ReadScrape(request)
+	if err != nil {
+		return nil, err
 	}
-	if len(keys) == 0 {
-		return nil, errHash
+	var keys []lanternway.Key
+	for _, hash := range hashes {
+		keys = append(keys, KeyOf(hash))
 	}
 	// Clients ask in a fixed order, and the same torrents would be left out each time.
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
@@ -35,8 +32,8 @@ func (t *Tracker) scrape(request *http.Request) (any, error) {
 	defer cancel()
 	files := map[string]counts{}
 	for l := range t.node.FindAll(ctx, keys, lanternway.Query{Limit: maxPeers}) {
-		if l.Err == nil || errors.Is(l.Err, lanternway.ErrNotFound) {
-			s := swarmOf(l.Records)
+		if records, doubt := hintsOf(l.Answer, l.Err); doubt == nil {
+			s := swarmOf(records)
 			files[hashOf(keys[l.Index])] = counts{Complete: len(s.seeders), Incomplete: len(s.downloaders)}
 		}
 	}

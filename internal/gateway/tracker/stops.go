@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -50,6 +49,13 @@ func (s *stops) note(a announce) uint64 {
 	return last
 }
 
+// heedLaterStop ends the lease that a has just taken, if a stop has overtaken it.
+func (t *Tracker) heedLaterStop(a announce) {
+	if stopped := t.stops.note(a); stopped > a.place {
+		t.stop(a, stopped)
+	}
+}
+
 // stop ends what a's client has announced before the given place.
 func (t *Tracker) stop(a announce, place uint64) {
 	// A client that quits stops every torrent. To withdraw a library and publish it again takes longer than a restart.
@@ -57,7 +63,7 @@ func (t *Tracker) stop(a announce, place uint64) {
 		return
 	}
 	t.leases.ReleaseBefore(a.key(), lease.Tracker, a.client, place)
-	if !slices.ContainsFunc(t.leases.On(a.key(), lease.Tracker), isClient(a.client)) {
+	if !t.hasLease(a) {
 		t.starved.end(a.hash, a.client)
 	}
 }

@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 
@@ -30,13 +29,18 @@ type swarm struct {
 	peers []netip.AddrPort
 	// brokenOff says that a later page has failed. The newest owners are on the last.
 	brokenOff bool
+	// doubt is set if the lookup has not settled.
+	doubt error
 	// met is closed once the client has been introduced to one of those that it wants most, or will not be.
 	met <-chan struct{}
 }
 
 func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 	q := lanternway.Query{Limit: a.want + 1, Online: true} // One may be the client itself.
-	if a.starved && a.event != "started" {
+	switch {
+	case !a.starved:
+		q.Enough = lanternway.EnoughToFetch
+	case a.event != "started":
 		q.Limit = maxSought
 	}
 	var answer lanternway.Answer
@@ -45,25 +49,26 @@ func (t *Tracker) find(ctx context.Context, a announce) (s swarm, err error) {
 	} else {
 		answer, err = t.node.Find(ctx, a.key(), q)
 	}
-	if err != nil && !errors.Is(err, lanternway.ErrNotFound) {
-		return s, err
-	}
-	s = swarmOf(answer.Records)
-	s.brokenOff = answer.Next != "" && len(answer.Records) < q.Limit
+	found, doubt := hintsOf(answer, err)
+	s = swarmOf(found)
+	s.doubt, s.brokenOff = doubt, answer.Next != "" && len(found) < q.Limit
 	if a.starved {
-		answer.Records = seedersFirst(answer.Records)
+		found = seedersFirst(found)
 	}
 	isAnotherClient := func(l vet.Lead) bool {
 		peer := lease.Endpoint(l.Address)
 		return peer.IsValid() && (l.Owner != t.node.Key() || peer.Port() != a.port || t.isOnAnotherMachine(peer, a))
 	}
 	share, records := t.starved.share(a), s.recordsByPeer()
-	for _, lead := range t.reachableFirst(vet.Leads(t.rules, answer.Records, maxPerOwner, isAnotherClient)) {
+	for _, lead := range t.reachableFirst(vet.Leads(t.rules, found, maxPerOwner, isAnotherClient)) {
 		peer := lease.Endpoint(lead.Address)
 		hasRoom := len(s.peers) < share || !isDownloading(records[peer])
 		if hasRoom && len(s.peers) < a.want && !slices.Contains(s.peers, peer) {
 			s.peers = append(s.peers, peer)
 		}
+	}
+	if doubt != nil && len(s.peers) == 0 {
+		return swarm{}, doubt
 	}
 	s.met = t.meet(a, s)
 	return s, nil

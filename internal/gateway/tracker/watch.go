@@ -173,7 +173,7 @@ func (l *watchList) keepLooking(ctx context.Context, w *watch, a announce) {
 			again = time.After(fallbackTime) // The dial that is under way may have come too early for the new seeder.
 		}
 		err = cmp.Or(err, l.name(ctx, a, s, due))
-		fellShort := err != nil || s.brokenOff
+		fellShort := err != nil || s.brokenOff || s.doubt != nil
 		if fellShort && !repeats {
 			again = time.After(fallbackTime)
 		}
@@ -206,7 +206,7 @@ func (l *watchList) follow(ctx context.Context, w *watch, changes chan<- struct{
 		} else {
 			w.deserted.Store(nil)
 		}
-		seeders := swarmOf(page.Records).seeders
+		seeders := swarmOf(slices.Concat(page.Records, lanternway.Unconfirmed(err))).seeders
 		if !first && len(changes) == 0 && slices.ContainsFunc(seeders, isNew) {
 			changes <- struct{}{}
 		}

@@ -104,6 +104,7 @@ func TestShareAndWithdraw(t *testing.T) {
 
 	b.enter("#share [name=link]", "nonsense")
 	b.shows("#share-said", "Nothing was added")
+	b.fill("#share [name=address]", "6881")
 	b.enter("#share [name=link]", magnet)
 	b.shows("#published", "Nosferatu")
 	linked, _ := lanternway.ParseKey(magnet)
@@ -112,6 +113,7 @@ func TestShareAndWithdraw(t *testing.T) {
 	expectAt(t, reader, linked, "")
 
 	began := time.Now()
+	b.fill("#share [name=address]", "6881")
 	b.choose("#share [name=folder]", folder+"films")
 	b.shows("#share-said", "items to your library")
 	t.Logf("a folder of %d files was handed over in %v", *folderSize, time.Since(began))
@@ -123,7 +125,7 @@ func TestShareAndWithdraw(t *testing.T) {
 	b.shows("#published", "matching keys")
 	b.press("[data-clear]")
 	b.press("[data-sure]")
-	b.shows("#library-said", "Withdrawing")
+	b.shows("#library-said", "Withdrew")
 	expectAt(t, reader, keyNumber(*folderSize-1), "")
 	if left := network[0].Published(); len(left) != 2 {
 		t.Errorf("%d keys are left", len(left))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternway/lanternway/lab/fleet/netns"
@@ -120,6 +121,14 @@ func (b *tab) enter(selector, text string) {
 	b.t.Helper()
 	eval[string](b, `document.querySelector(%q).value = ""`, selector)
 	b.do(chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
+}
+
+// fill replaces what is in a field as a paste does.
+func (b *tab) fill(selector, text string) {
+	b.t.Helper()
+	eval[bool](b, `(e => (e.focus(), e.select(), true))(document.querySelector(%q))`, selector)
+	_, err := chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: text})
+	must(b.t, err)
 }
 
 func (b *tab) look(width int64, theme string) {

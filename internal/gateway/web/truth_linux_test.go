@@ -67,7 +67,7 @@ func TestADoubleClickWithdrawsOneItemAndKeepsThePlace(t *testing.T) {
 		t.Error("the list has lost its place or the focus")
 	}
 	click(2)
-	b.shows("#library-said", "Withdrawing “reel 30”")
+	b.shows("#library-said", "Withdrew “reel 30”")
 	b.shows("#published li:nth-child(31) span", "withdrawn")
 	expectLibrary(t, node, slices.Delete(names, 30, 31)...)
 }
@@ -80,7 +80,7 @@ func TestADoubleClickUnblocksOneOwner(t *testing.T) {
 	b := pageOf(t, network[0])
 	b.shows("#blocked", "Unblock")
 	b.press("[data-unblock]")
-	b.hides("#blocked li:nth-child(7)")
+	b.shows("#blocked li", "unblocked")
 	if eval[bool](b, `(e => (e.dispatchEvent(new MouseEvent("click", {bubbles: true, detail: 2})), e.disabled))(document.querySelector("[data-unblock]"))`) {
 		t.Error("the second click has pressed the next owner's button")
 	}
@@ -95,14 +95,14 @@ func TestWithdrawAllTakesJustWhatWasConfirmed(t *testing.T) {
 	b.shows("#library-said", "Yes, withdraw")
 	stock(t, node, 10, "films/late.mkv")
 	b.press("[data-sure]")
-	b.shows("#library-said", "Withdrawing")
+	b.shows("#library-said", "Withdrew")
 	expectLibrary(t, node, "films/late.mkv", "homefilms/wedding.mkv", "music/Songs from films.mp3")
 
 	b.press("[data-clear='3']")
 	b.press("[data-widen]")
 	b.shows("#library-said", "homefilms/wedding.mkv")
 	b.press("[data-sure]")
-	b.shows("#library-said", "Withdrawing 3 keys")
+	b.shows("#library-said", "Withdrew 3 keys")
 	expectLibrary(t, node)
 }
 
@@ -111,7 +111,9 @@ func TestSharingDropsAndChangesNothingUnsaid(t *testing.T) {
 	network, folder := testnet(t, 8), writeFiles(t, map[string]string{name: "1", "twin": "1"})+"/"
 	b := pageOf(t, network[0])
 	b.enter("#share [name=link]", fmt.Sprintf("magnet:?xt=urn:btih:%040d&dn=a magnet:?xt=urn:btih:%040d&dn=b", 1, 2))
-	b.shows("#share-said", "several links")
+	b.shows("#share-said", "Added 2 items")
+	expectLibrary(t, network[0], "a", "b")
+	b.fill("#share [name=link]", keyNumber(7).String())
 	b.enter("#share [name=address]", "0")
 	b.shows("#share-said", "between 1 and 65535")
 
@@ -136,7 +138,7 @@ func TestAHybridTorrentIsWithdrawnWhole(t *testing.T) {
 	b.enter("#share [name=link]", fmt.Sprintf("magnet:?xt=urn:btih:%040d&xt=urn:btmh:1220%v&dn=Sunrise", 1, keyNumber(2)))
 	b.press("[data-withdraw]")
 	b.press("[data-sure]")
-	b.shows("#library-said", "Withdrawing “Sunrise”")
+	b.shows("#library-said", "Withdrew “Sunrise”")
 	expectLibrary(t, node)
 }
 

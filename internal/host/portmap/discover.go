@@ -144,7 +144,6 @@ func (r route) describe(ctx context.Context, location *url.URL) (*goupnp.RootDev
 	}
 	defer response.Body.Close()
 	root, decoder := new(goupnp.RootDevice), xml.NewDecoder(response.Body)
-	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil } // What matters is ASCII.
 	if err := decoder.Decode(root); err != nil {
 		return nil, err
 	}
@@ -167,7 +166,8 @@ func (r route) http() *http.Client {
 		}
 		return limitedConn{conn, io.LimitReader(conn, maxResponse)}, nil
 	}
-	return &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true, DisableCompression: true}}
+	transport := &http.Transport{DialContext: dial, DisableKeepAlives: true, DisableCompression: true}
+	return &http.Client{Timeout: patience, Transport: lenient{transport}}
 }
 
 type limitedConn struct {

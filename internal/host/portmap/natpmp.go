@@ -3,6 +3,7 @@ package portmap
 import (
 	"context"
 	"net/netip"
+	"strings"
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
@@ -28,7 +29,7 @@ func (n *natPMP) forward(ctx context.Context) (grant, error) {
 	}
 	// This is seen through even if ctx ends, so that what it maps can be removed. It always suggests the
 	// node's own port, which is where peers see it. A router renews whatever mapping there is, whichever is suggested.
-	mapped, err := client.AddPortMappingWithDuration("udp", int(n.port), int(n.port), lease)
+	mapped, err := client.AddPortMappingWithDuration(strings.ToLower(n.transport()), int(n.port), int(n.port), lease)
 	if err != nil {
 		return grant{}, plain(err)
 	}
@@ -40,7 +41,7 @@ func (n *natPMP) forward(ctx context.Context) (grant, error) {
 }
 
 func (n *natPMP) remove(context.Context) error {
-	_, err := n.client(farewell).AddPortMapping("udp", int(n.port), 0, 0)
+	_, err := n.client(farewell).AddPortMapping(strings.ToLower(n.transport()), int(n.port), 0, 0)
 	return err
 }
 

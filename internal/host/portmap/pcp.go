@@ -16,6 +16,7 @@ const (
 	// pcpMap is the opcode of a mapping, and pcpReply the bit that a reply adds to it.
 	pcpMap, pcpReply = 1, 0x80
 	protocolUDP      = 17
+	protocolTCP      = 6
 	// pcpMaxSize is the longest message, and pcpResend how soon a request is repeated.
 	pcpMaxSize, pcpResend = 1100, time.Second
 	// pcpLease is short because a router lets only the holder of a mapping's nonce renew it. A node
@@ -59,6 +60,9 @@ func newPCP(via route, port uint16) *pcp {
 		ExternalPort: port,
 		ExternalIP:   netip.IPv4Unspecified().As16(),
 	}}
+	if via.tcp {
+		p.wanted.Protocol = protocolTCP
+	}
 	rand.Read(p.wanted.Nonce[:])
 	return p
 }

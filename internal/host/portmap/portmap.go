@@ -1,4 +1,4 @@
-// Package portmap talks a home router into forwarding a UDP port, by NAT-PMP, PCP
+// Package portmap talks a home router into forwarding a UDP or TCP port, by NAT-PMP, PCP
 // or UPnP, and keeps it so.
 //
 // It deals with the default gateway and with nothing else, whatever that says, and
@@ -18,7 +18,7 @@ import (
 
 	"github.com/libp2p/go-netroute"
 
-	"github.com/lanternway/lanternway/internal/host/udp"
+	"github.com/lanternway/lanternway/internal/host/routes"
 )
 
 const (
@@ -71,6 +71,16 @@ type route struct {
 	self, gateway netip.Addr
 	// link is the index of the interface, or 0 if that cannot do multicast.
 	link int
+	// tcp says that the port to be forwarded is one of TCP, and not of UDP.
+	tcp bool
+}
+
+// transport returns the port's protocol as UPnP spells it.
+func (r route) transport() string {
+	if r.tcp {
+		return "TCP"
+	}
+	return "UDP"
 }
 
 // A grant is the outer end of a mapping, and how long the router has promised to keep it.
@@ -87,10 +97,19 @@ type router interface {
 	fmt.Stringer
 }
 
-// Start maps the port of a socket that listens at the given address. It returns
+// Start maps the port of a UDP socket that listens at the given address. It returns
 // at once, and calls report after every exchange with the router.
 func Start(listen netip.AddrPort, report func(Mapping)) *Mapper {
 	return start(listen, report, defaultRoute)
+}
+
+// StartTCP is Start for a TCP listener.
+func StartTCP(listen netip.AddrPort, report func(Mapping)) *Mapper {
+	return start(listen, report, func() (route, error) {
+		r, err := defaultRoute()
+		r.tcp = true
+		return r, err
+	})
 }
 
 func start(listen netip.AddrPort, report func(Mapping), route func() (route, error)) *Mapper {
@@ -223,11 +242,17 @@ func plain(err error) error {
 
 // defaultRoute asks the system how it would reach the internet. It sends nothing.
 func defaultRoute() (r route, err error) {
+	machine, machineErr := routes.Read()
 	table, err := netroute.New()
-	if err != nil {
+	if err = errors.Join(machineErr, err); err != nil {
 		return r, fmt.Errorf("cannot read this machine's routes: %w", err)
 	}
-	link, gateway, self, err := table.Route(udp.Anywhere(netip.IPv4Unspecified()).AsSlice())
+	// A VPN by IPsec has no interface, so its route names the home's router, whose address it is there to hide.
+	way := machine.OwnWay(false)
+	if way.Link == "" || (way.Tunnel != "" && way.Tunnel != way.Link) {
+		return r, ErrNoRouter
+	}
+	link, gateway, self, err := table.Route(way.To.AsSlice())
 	r.self, _ = netip.AddrFromSlice(self.To4())
 	r.gateway, _ = netip.AddrFromSlice(gateway.To4())
 	if err != nil || !r.self.IsPrivate() || !r.gateway.IsPrivate() {

@@ -75,7 +75,7 @@ func (u *upnp) keep(ctx context.Context) (grant, error) {
 // An entry names a mapping. Routers want arguments in the order of the standard.
 type entry struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
 
-func (u *upnp) entry() *entry { return &entry{"", decimal(u.external), "UDP"} }
+func (u *upnp) entry() *entry { return &entry{"", decimal(u.external), u.transport()} }
 
 func (u *upnp) mapped(ctx context.Context) bool {
 	var to struct{ NewInternalClient, NewInternalPort string }
@@ -85,7 +85,7 @@ func (u *upnp) mapped(ctx context.Context) bool {
 
 // lookAtOwnPort succeeds if the router has a mapping at the node's own port, for anyone.
 func (u *upnp) lookAtOwnPort(ctx context.Context) error {
-	return u.service.call(ctx, "GetSpecificPortMappingEntry", &entry{"", decimal(u.port), "UDP"}, nil)
+	return u.service.call(ctx, "GetSpecificPortMappingEntry", &entry{"", decimal(u.port), u.transport()}, nil)
 }
 
 // add maps the port that was mapped last, or another if that is not to be had.
@@ -134,7 +134,7 @@ func (u *upnp) addFor(ctx context.Context, lifetime time.Duration) error {
 		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
 		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
 	}{
-		"", decimal(u.external), "UDP", decimal(u.port), u.self.String(),
+		"", decimal(u.external), u.transport(), decimal(u.port), u.self.String(),
 		"1", "Lanternway", decimal(uint16(lifetime.Seconds())),
 	}, nil)
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -38,8 +38,8 @@ const (
 	markSize, oldMarkSize = 20, 16
 	pageMarks             = (pageSize - pageHead) / markSize
 	minute                = 60_000
-	// It has 1<<bits pages, and doubles when one overflows. The most are 256 MiB, for about 10 million marks.
-	leastBits, mostBits = 6, 16
+	// It has 1<<bits pages, and doubles whenever one overflows. Only the disk bounds that, since no mark may be dropped.
+	leastBits = 6
 	// foldTries is explained at Store.fold. The log is read back and synced before each, so the disk is there.
 	foldTries = 30
 )
@@ -54,7 +54,7 @@ type archive struct {
 	salt, bits, folds uint64
 }
 
-// A page has marks, and a floor: the latest time of issue of those that it has lost or has had no room for.
+// A page has marks, and a floor: the latest time of issue of those that it has lost.
 type page struct {
 	floor uint64
 	marks []disk.Mark
@@ -101,10 +101,15 @@ func (s *Store) coverArchive(keep func(dht.Entry)) error {
 			return err
 		}
 		for _, m := range append(p.marks, disk.Mark{Issued: p.floor}) {
+			if m.Issued == disk.Forever {
+				m.Issued = record.EditOf(m.Seq)
+			}
 			top.Seq, top.Issued = max(top.Seq, m.Seq), max(top.Issued, m.Issued)
 		}
 	}
-	keep(query.FloorOver(a.folds, top))
+	for _, floor := range marks.FloorsOver(a.folds, top) {
+		keep(floor)
+	}
 	return nil
 }
 
@@ -149,7 +154,7 @@ func (s *Store) addToArchive(f disk.Fold) error {
 	}
 	defer a.close()
 	for err = a.add(f); errors.Is(err, errOverflow); {
-		if err = a.double(path, f.Top); err == nil {
+		if err = a.grow(path, f.Top); err == nil {
 			err = a.add(f)
 		}
 	}
@@ -227,18 +232,22 @@ func (a *archive) create(path string, pages func(n uint64) (page, error)) error 
 	return err
 }
 
-// double splits each page in two. top stands in for the marks of one that is damaged.
-func (a *archive) double(path string, top uint64) error {
-	half := *a
-	a.bits++
-	return a.create(path, func(n uint64) (page, error) {
-		p, err := half.readOr(n/2, top)
-		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return a.pageOf(m.Key) != n })
-		if len(p.marks) > pageMarks { // A page of protocol 2 had room for more.
-			p.shed()
-		}
-		return p, err
-	})
+// grow splits each page in two, or in more if one of protocol 2, which had more room, would still overflow.
+// top stands in for the marks of a page that is damaged.
+func (a *archive) grow(path string, top uint64) error {
+	small, err := *a, errOverflow
+	for errors.Is(err, errOverflow) {
+		a.bits++
+		err = a.create(path, func(n uint64) (page, error) {
+			p, err := small.readOr(n>>(a.bits-small.bits), top)
+			p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return a.pageOf(m.Key) != n })
+			if len(p.marks) > pageMarks {
+				return p, errOverflow
+			}
+			return p, err
+		})
+	}
+	return err
 }
 
 // add makes a fold's marks durable.
@@ -255,10 +264,7 @@ func (a *archive) add(f disk.Fold) error {
 		}
 		p.marks = slices.DeleteFunc(p.marks, func(m disk.Mark) bool { return m.Issued < f.Cutoff })
 		if len(p.marks) > pageMarks {
-			if a.bits < mostBits {
-				return errOverflow
-			}
-			p.shed()
+			return errOverflow
 		}
 		if _, err := a.WriteAt(a.encode(n, p), int64(n+1)*pageSize); err != nil {
 			return err
@@ -345,10 +351,4 @@ func (p *page) raise(m disk.Mark) {
 	} else {
 		p.marks = append(p.marks, m)
 	}
-}
-
-// shed puts the oldest marks under the floor, so that the rest fit.
-func (p *page) shed() {
-	slices.SortFunc(p.marks, func(x, y disk.Mark) int { return cmp.Compare(y.Issued, x.Issued) })
-	p.marks, p.floor = p.marks[:pageMarks], max(p.floor, p.marks[pageMarks].Issued)
 }

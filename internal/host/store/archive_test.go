@@ -4,12 +4,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
-	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/marks"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -89,13 +90,40 @@ func TestAnArchiveThatIsLostDamagedOrOutOfDateGivesNoMarkTooLow(t *testing.T) {
 	}
 }
 
-func TestAPageThatCannotGrowPutsItsOldestMarksUnderItsFloor(t *testing.T) {
-	var p page
-	for key := range uint64(2 * pageMarks) {
-		p.raise(disk.Mark{Key: key, Seq: key + 1, Issued: key + 1})
+// The marks are chosen to share a page, so that the archive has to double several times for one fold.
+func TestAPageThatOverflowsDropsNoMark(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	check(t, s.Write(foldOf(1)))
+	a, err := openArchive(s.system, s.archivePath())
+	check(t, err)
+	a.close()
+	a.bits += 4
+	fold := disk.Fold{Number: 2, Top: foldSize}
+	var questions []dht.Entry
+	for key := uint64(foldSize); len(fold.Marks) < 2*pageMarks; key++ {
+		if a.pageOf(key) == 0 {
+			fold.Marks = append(fold.Marks, disk.Mark{Key: key, Seq: key + 1, Issued: key + 1})
+			questions = append(questions, disk.Question{Key: key, Folds: 2}.Entry())
+		}
 	}
-	if p.shed(); len(p.marks) != pageMarks || p.floor != pageMarks || p.seq(pageMarks) != pageMarks+1 {
-		t.Errorf("%d marks are left, above the floor %d", len(p.marks), p.floor)
+	check(t, s.Write([]dht.Entry{fold.Entry()}))
+	answers := s.Answer(questions)
+	lost := func(a disk.Answer) bool { return a.Seq != a.Key+1 || a.LostUntil != 0 }
+	if len(answers) != len(questions) || slices.ContainsFunc(answers, lost) || inquire(t, s, 1) != foldSize {
+		t.Error("marks were dropped")
+	}
+}
+
+func TestAMarkForEverOutlastsEveryCutoff(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	lasting := disk.Fold{Number: 1, Marks: []disk.Mark{{Key: 1 << 40, Seq: 7, Issued: disk.Forever}}}
+	later := disk.Fold{Number: 2, Top: 1, Cutoff: record.Millis(time.Now().AddDate(100, 0, 0))}
+	for key := range uint64(foldSize) {
+		later.Marks = append(later.Marks, disk.Mark{Key: key, Seq: 1, Issued: later.Cutoff})
+	}
+	check(t, s.Write([]dht.Entry{lasting.Entry(), later.Entry()}))
+	if got := s.Answer([]dht.Entry{disk.Question{Key: 1 << 40, Folds: 2}.Entry()}); len(got) != 1 || got[0].Seq != 7 {
+		t.Errorf("the archive answers %v", got)
 	}
 }
 
@@ -143,7 +171,7 @@ func TestTheArchiveIsStillAskedAfterASalvageHasLostItsFloors(t *testing.T) {
 	var writes []dht.Entry
 	reader := net.Add(1).Env
 	journal := disk.NewJournal(reader, &writes)
-	marks := query.NewMarks(reader, journal)
+	marks := marks.New(reader, journal)
 	for _, e := range entries {
 		if e.Shelf == disk.Marks {
 			check(t, marks.Restore(e))

@@ -36,7 +36,7 @@ func TestALargeLogTakesWritesWhileItIsCompactedAndAKillLosesNone(t *testing.T) {
 		want = want.with(later)
 		killed := t.TempDir()
 		check(t, os.CopyFS(killed, os.DirFS(dir)))
-		open(t, killed, want)
+		open(t, killed, want.with([]dht.Entry{disk.Copied(true)}))
 	}
 	if pauses == 0 || s.head.seed == seed {
 		t.Fatalf("it has paused %d times, or is still the same log", pauses)

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 )
@@ -17,20 +17,29 @@ func newFolderLock(dir string) folderLock {
 	return folderLock{flock.New(filepath.Join(dir, "lock")), flock.New(dir, flock.SetFlag(os.O_RDONLY))}
 }
 
-// take fails with ErrInUse if another node has the folder for all of lockWait.
-func (l folderLock) take() error {
-	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
-	defer cancel()
-	// Windows and NFS cannot lock a folder, so its other errors do not count.
-	_, err := l.folder.TryLockContext(ctx, lockWait/20)
-	if !errors.Is(err, context.DeadlineExceeded) {
-		_, err = l.file.TryLockContext(ctx, lockWait/20)
+// take fails with ErrInUse if another node has the folder at each of its tries, which are spread over lockWait. It
+// counts tries and not time, since a machine that stalls for that long has shown nothing about the lock.
+func (l folderLock) take() (err error) {
+	const tries = 20
+	for range tries {
+		if err = l.try(); !errors.Is(err, ErrInUse) {
+			break
+		}
+		time.Sleep(lockWait / tries)
 	}
-	if err == nil {
-		return nil
+	if err != nil {
+		_ = l.release() // The first error says more.
 	}
-	_ = l.release() // The first error says more.
-	if errors.Is(err, context.DeadlineExceeded) {
+	return err
+}
+
+func (l folderLock) try() error {
+	// Windows and NFS cannot lock a folder, so its errors do not count.
+	if ours, err := l.folder.TryLock(); !ours && err == nil {
+		return ErrInUse
+	}
+	ours, err := l.file.TryLock()
+	if !ours && err == nil {
 		return ErrInUse
 	}
 	return err

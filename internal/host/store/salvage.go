@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/lanternway/lanternway/internal/dht"
+	"github.com/lanternway/lanternway/internal/dht/disk"
 )
 
 // sector is the least that a disk loses at a time, as the system shows it.
@@ -62,7 +63,11 @@ func salvage(log []byte, keep func(dht.Entry)) error {
 	}
 	h.end = int64(len(whole))
 	copy(whole, h.bytes())
-	_, err = replay(io.NewSectionReader(bytes.NewReader(whole), 0, h.end), keep)
+	_, err = replay(io.NewSectionReader(bytes.NewReader(whole), 0, h.end), func(e dht.Entry) {
+		if !isSeal(e.Shelf, e.Key) && e != disk.Founding(true) {
+			keep(e)
+		}
+	})
 	return err
 }
 

@@ -69,6 +69,7 @@ type Store struct {
 	// compaction is nil unless one has paused.
 	compaction *compaction
 	vault      vault
+	seal       seal
 	// failedFolds counts the tries in a row at which a part of the archive could not be read.
 	failedFolds int
 }
@@ -76,8 +77,19 @@ type Store struct {
 // Open locks dir and returns its store, which it has checked for damage.
 func Open(dir string) (*Store, error) { return OpenOn(OS{}, dir) }
 
+// OpenUnsealed is Open for a light client, which has no use for knowing a copy and is spared the syncs of a seal.
+func OpenUnsealed(dir string) (*Store, error) { return openUnsealed(OS{}, dir) }
+
 // OpenOn is Open on any System.
 func OpenOn(system System, dir string) (*Store, error) {
+	s, err := openUnsealed(system, dir)
+	if err == nil {
+		s.checkSeal()
+	}
+	return s, err
+}
+
+func openUnsealed(system System, dir string) (*Store, error) {
 	s := &Store{system: system, path: filepath.Join(dir, Name), lock: newFolderLock(dir)}
 	err := s.lock.take()
 	if errors.Is(err, ErrInUse) {
@@ -101,7 +113,7 @@ func OpenOn(system System, dir string) (*Store, error) {
 		err = s.vault.open(system, filepath.Join(dir, VaultName))
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, errors.Join(err, s.release())
 	}
 	return s, nil
 }
@@ -115,6 +127,7 @@ func (s *Store) begin() error {
 	if err == nil {
 		err = s.replace(func(keep func(dht.Entry)) error {
 			defer keep(disk.Forgot(true))
+			defer keep(disk.Copied(true)) // Lost frames bring earlier entries back, as a backup does.
 			return errors.Join(salvage(old, keep), s.coverArchive(keep))
 		})
 	}
@@ -126,7 +139,7 @@ func (s *Store) begin() error {
 
 // Read calls keep with each entry. It gives one at a time, since all those of a full store would be most of a node's memory.
 func (s *Store) Read(keep func(dht.Entry)) error {
-	if err := s.readLog(keep); err != nil {
+	if err := s.readLog(s.seal.forCore(keep)); err != nil {
 		return err
 	}
 	return s.vault.read(keep)
@@ -147,7 +160,11 @@ func (s *Store) readLog(keep func(dht.Entry)) (err error) {
 	s.size = info.Size()
 	was := s.head
 	if log := io.NewSectionReader(file, 0, s.size); keep == nil {
-		s.head, err = scan(log, func(uint32, write) {})
+		s.head, err = scan(log, func(_ uint32, w write) {
+			if was.end == 0 && isSeal(disk.Shelf(w.shelf), string(w.key)) {
+				s.seal.logged = string(w.value)
+			}
+		})
 	} else {
 		s.live = 0
 		s.head, err = replay(log, func(e dht.Entry) {
@@ -213,6 +230,9 @@ func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 		return err
 	}
 	err := s.replace(func(keep func(dht.Entry)) error {
+		if s.seal.logged != "" {
+			keep(sealEntry(s.seal.logged))
+		}
 		var beside []dht.Entry
 		for e := range entries {
 			if besideLog(e) {
@@ -246,6 +266,9 @@ func (s *Store) Write(entries []dht.Entry) error {
 			return s.failed(err)
 		}
 	}
+	if news := s.seal.news(); len(news) > 0 {
+		entries = append(news, entries...)
+	}
 	frame := s.head.frame(entries)
 	_, err := s.file.WriteAt(frame, s.head.end)
 	if err == nil {
@@ -263,6 +286,7 @@ func (s *Store) Write(entries []dht.Entry) error {
 	// The head follows the sync, so it never claims more than is durable. It may
 	// claim less, so it needs no sync of its own and its failure loses nothing.
 	_, _ = s.file.WriteAt(s.head.bytes(), 0)
+	s.sealLogged()
 	return nil
 }
 
@@ -287,6 +311,9 @@ func (s *Store) writeBeside(entries []dht.Entry) error {
 // the log once two thirds of it may be dead. An error means that the disk is full or
 // failing, and that Write will go on working for a while at best.
 func (s *Store) Tidy() error {
+	if time.Since(s.seal.tried) > sealPeriod {
+		s.reseal()
+	}
 	if err := s.reopen(); err != nil {
 		return err
 	}
@@ -341,7 +368,12 @@ func (s *Store) regain() error {
 }
 
 // Close releases the folder.
-func (s *Store) Close() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.release()) }
+func (s *Store) Close() error {
+	s.reseal() // So any copy that was made while it was open is outdated.
+	return s.release()
+}
+
+func (s *Store) release() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.release()) }
 
 // Newer returns the error for a store in dir that is whole, and that this release cannot make sense of for the given reason.
 func Newer(dir string, reason error) error {

@@ -80,7 +80,7 @@ func image(t testing.TB, s *Store) []byte {
 }
 
 func replayed(log []byte) (h head, entries []dht.Entry, err error) {
-	h, err = replay(io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log))), func(e dht.Entry) { entries = append(entries, e) })
+	h, err = replay(io.NewSectionReader(bytes.NewReader(log), 0, int64(len(log))), new(seal).forCore(func(e dht.Entry) { entries = append(entries, e) }))
 	return h, entries, err
 }
 
@@ -219,6 +219,7 @@ func FuzzReplay(f *testing.F) {
 
 func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
 	s := open(t, t.TempDir(), nil)
+	first := s.head.end
 	entries := []dht.Entry{{Key: "a", Value: "first"}, {Key: "b", Value: "second"}, {Key: "c", Value: "third"}}
 	for _, e := range entries {
 		check(t, s.Write([]dht.Entry{e}))
@@ -229,7 +230,7 @@ func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
 		kept []dht.Entry
 	}{
 		"a value":                       {func(log []byte) { log[bytes.Index(log, []byte("second"))]++ }, []dht.Entry{entries[0], entries[2]}},
-		"a length":                      {func(log []byte) { log[headSize+frameHead+4] = 0xff }, entries[1:]},
+		"a length":                      {func(log []byte) { log[first+frameHead+4] = 0xff }, entries[1:]},
 		"the head and the first frames": {func(log []byte) { clear(log[:bytes.Index(log, []byte("first"))]) }, entries[1:]},
 		"the head":                      {func(log []byte) { clear(log[:headSize]) }, entries},
 	} {
@@ -241,7 +242,7 @@ func TestAllThatCanBeReadOfADamagedLogIsSalvaged(t *testing.T) {
 			t.Fatalf("with %s damaged: %v", name, err)
 		}
 		check(t, os.Rename(path, path+damagedSuffix))
-		open(t, dir, model{}.with(c.kept).with([]dht.Entry{disk.Forgot(true)}))
+		open(t, dir, model{}.with(c.kept).with([]dht.Entry{disk.Forgot(true), disk.Copied(true)}))
 	}
 }
 

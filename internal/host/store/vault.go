@@ -91,13 +91,13 @@ func (v *vault) read(keep func(dht.Entry)) error {
 
 // write makes those of entries durable that are for the vault. It may be tried again if it fails.
 func (v *vault) write(entries []dht.Entry) error {
-	bySegment, start := map[uint64][]dht.Entry{}, uint64(0)
+	bySegment, freeing := map[uint64][]dht.Entry{}, disk.Freeing(0, nil)
 	for _, e := range entries {
 		if e.Shelf != disk.Vault {
 			continue
 		}
 		if n := e.Address() / disk.SegmentSize; e.Value == "" {
-			start = n
+			freeing = e
 		} else {
 			bySegment[n] = append(bySegment[n], e)
 		}
@@ -107,7 +107,7 @@ func (v *vault) write(entries []dht.Entry) error {
 			return err
 		}
 	}
-	return v.free(start)
+	return v.free(freeing)
 }
 
 // writeOrSpare is write, but tries once more without the spare file. Systems differ in their errors for a full disk.
@@ -129,12 +129,12 @@ func (v *vault) segment(number uint64) *segment {
 	return v.segments[number]
 }
 
-// free deletes the segments before start. Each is gone for good before the next goes, or an older version could come
+// free deletes the segments that e says. Each is gone for good before the next goes, or an older version could come
 // back.
-func (v *vault) free(start uint64) error {
+func (v *vault) free(e dht.Entry) error {
 	for _, n := range slices.Sorted(maps.Keys(v.segments)) {
-		if n >= start {
-			break
+		if n >= e.Address()/disk.SegmentSize || e.Spares(n) {
+			continue
 		}
 		if err := v.segments[n].remove(); err != nil {
 			return err

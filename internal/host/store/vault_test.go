@@ -74,6 +74,19 @@ func TestTheVaultGivesBackWhatIsNotFreedAndGoesOnInANewSegment(t *testing.T) {
 	}
 }
 
+func TestASparedSegmentOutlastsLaterOnesUntilItIsFreedToo(t *testing.T) {
+	s, spared, later := open(t, t.TempDir(), nil), inSegment(1, 1)[0], inSegment(2, 1)[0]
+	check(t, s.Write(slices.Concat(inSegment(0, 1), []dht.Entry{spared, later}, inSegment(3, 1))))
+	check(t, s.Write([]dht.Entry{disk.Freeing(3*disk.SegmentSize, []uint64{spared.Address()})}))
+	if len(s.vault.segments) != 2 || fetch(s, spared).Values[0] != spared.Value {
+		t.Errorf("it has the segments %v", s.vault.segments)
+	}
+	check(t, s.Write([]dht.Entry{disk.Freeing(3*disk.SegmentSize, nil)}))
+	if len(s.vault.segments) != 1 {
+		t.Errorf("it still has the segments %v", s.vault.segments)
+	}
+}
+
 func TestAPowerCutLosesNothingConfirmedOfTheVault(t *testing.T) {
 	const sector, each = 512, 20
 	r, s, entries := rand.New(rand.NewPCG(2, 2)), open(t, t.TempDir(), nil), inSegment(0, 20*each)

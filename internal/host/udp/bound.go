@@ -2,10 +2,12 @@ package udp
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht"
@@ -123,6 +125,21 @@ func (b *Bound) Close() error {
 	b.stop()
 	b.follower.Wait()
 	return b.current.Load().Close()
+}
+
+// BindTo returns the Control of a [net.Dialer] or [net.ListenConfig] whose sockets, of any kind, use only the named
+// interface. It fails while that is missing. For an empty name it is nil.
+func BindTo(name string) func(network, address string, c syscall.RawConn) error {
+	if name == "" {
+		return nil
+	}
+	return func(network, address string, c syscall.RawConn) error {
+		index := indexOf(name)
+		if index == 0 {
+			return fmt.Errorf("the interface %s is missing", name)
+		}
+		return bindTo(index)(network, address, c)
+	}
 }
 
 func indexOf(name string) int {

@@ -59,14 +59,19 @@ func listenOn(device int, address string) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; give an address of this machine as host:port, or just :port", err)
 	}
+	s := socketOf(conn, device)
+	s.stampArrivals()
+	return s, nil
+}
+
+func socketOf(conn *net.UDPConn, device int) *Socket {
 	s := &Socket{conn: conn, device: device, floods: floods{hosts: map[dht.Flood]*time.Timer{}}}
 	s.raw, _ = s.conn.SyscallConn()         // It fails only for a conn that was never opened.
 	_ = s.conn.SetReadBuffer(receiveBuffer) // The default works too, with more loss in bursts.
-	s.stampArrivals()
 	if s.Addr().Addr().IsUnspecified() {
 		s.noteDestinations()
 	}
-	return s, nil
+	return s
 }
 
 // Addr returns where s listens.

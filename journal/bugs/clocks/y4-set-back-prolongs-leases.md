@@ -14,3 +14,5 @@ And an earlier run's leases stay as they are unless the clock was agreed before 
 **Still open.** A step between two runs, or a stop before peers have agreed, leaves only `Shorten`. `TestAClockThatIsSetBackBetweenTwoRunsProlongsNoLease` in `ledger` shows that, and is the earlier test under a narrower name.
 
 **Test.** `TestAClockThatIsSetBackNeitherProlongsNorShortensALease` in `dht` failed before.
+
+**Since then.** What this page leaves open has been [fixed](../../owners-clocks.md).

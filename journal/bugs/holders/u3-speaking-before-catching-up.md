@@ -27,4 +27,4 @@
 **The same by a timer.** Waiting longer in the first test showed that no restart was needed. After half an hour the members who were off had lapsed, so no listed holder was silent, and the emptied member became sure. It now counts as lost, like the founder. `TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse` shows it.
 
 **The same by the timers of [lagging](../../lagging.md).** A reader who could not hear the one good holder got the old version after 3 minutes, or as soon as that holder was paused. New keys were "not found" after 10 minutes, or after one more restart.
-Members now [stay behind key by key](../../key-by-key.md), which also says what that costs and what is still open. The tests are in `replication/debts_test.go`, and `scripts/operator/paused-holder-yields-old-versions.py` shows it on real processes.
+Members now [stay behind key by key](../../key-by-key.md), which also says what that costs and what is still open. The tests are in `replication/debts_test.go`, and `journal/bugs/scripts/operator/paused-holder-yields-old-versions.py` at 4460e890 shows it on real processes.

@@ -1,4 +1,6 @@
-# A sole holder's records are denied just after it returns (open)
+# A sole holder's records are denied just after it returns
+
+[One rule for absences](../../absence.md) has since fixed this. The rest of the page is from before.
 
 **Found by** a model that tested holders, in simulation.
 

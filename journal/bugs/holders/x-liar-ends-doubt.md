@@ -1,4 +1,6 @@
-# One liar ends the doubt about a paused holder's edits (open)
+# One liar ends the doubt about a paused holder's edits
+
+[One rule for absences](../../absence.md) has since fixed this. The rest of the page is from before.
 
 **Found by** a model that read the rule for [staying behind key by key](../../key-by-key.md). All runs here are simulated.
 

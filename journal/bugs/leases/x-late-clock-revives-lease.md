@@ -13,3 +13,5 @@ A model that tested that change found that it unpublished a running client's lib
 **Still open.** A cure has to note which leases have been asked for since the start.
 
 **Tests.** `TestAClockThatIsPutRightAfterTheStartRevivesNoLease` and `TestAClockThatStartsBeforeALeaseWasAskedForDoesNotReviveIt` are expected to fail. The script is `operator-4/late-clock-revives-departed-client.py`.
+
+**Since then.** What this page leaves open has been [fixed](../../owners-clocks.md).

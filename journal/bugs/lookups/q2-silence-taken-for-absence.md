@@ -8,7 +8,7 @@
 An unsure page also moved the cursor to the last owner that happened to be heard.
 
 **Fix.** Returning records and denying that there are others are now two verdicts. The first has to go by silence in the end, since one survivor must be enough. The second never does (`lookup/whole.go`), and
-[the design](../../../docs/design/lookup.md#when-an-answer-is-whole) has the rule. A cursor stays put at a partial page if it can, and otherwise remembers the gap.
+[the design](../../../docs/design/lookup.md#the-verdict) has the rule. A cursor stays put at a partial page if it can, and otherwise remembers the gap.
 
 Two stricter rules were weighed. If a majority of the home had to vouch, then by arithmetic 3% of absent keys would time out among 20% of silent Sybils, 5% of blocked pairs and churn, where two fifths give 0.1%.
 If a partial later page simply failed, a last survivor's records beyond the first 20 could not be read for half an hour.

@@ -14,3 +14,5 @@ So a record of 30 s can still lapse for a moment at such a time. A reader whose 
 **Cost.** A strained peer sends more while anyone answers it promptly, which a liar can do. The window's limit and the upload cap still hold.
 
 **Test.** `TestBriefRecordsAreRenewedThoughHonestPeersAnswerLate` in `internal/dht`. Without the fix, no holder had a live version in 1,073 of 3,600 looks. `TestRecordsThatAreBeingRenewedAreNotDeniedWhileHonestPeersAnswerLate` has the case in which nobody is prompt.
+
+**Since then.** What this page leaves open has been [fixed](../../late-renewals.md).

@@ -20,7 +20,7 @@
 - Each such reader and each fill then asked every holder for every record, several times over.
 - Liars beyond the home joined in the last phase and outnumbered the honest holders who had been heard, whose claims were then dropped. That gave the stale answers.
 
-[docs/caches.md](../../../docs/caches.md#when-the-holders-are-swamped) has the rules that end those loops. A fill also no longer fetches records that its cache has.
+[docs/caches.md](../../rules/caches.md#when-the-holders-are-swamped) has the rules that end those loops. A fill also no longer fetches records that its cache has.
 
 With them `hot-flux` meets its five bounds on its own seed: 99.9% success, a p99 of 2.3 s, and no short page without a cursor (simulated). It still has 3 stale answers, where it had 66.
 All three were given by two peers that had joined two minutes before. In a shorter run one of those listed almost only Sybils around the key, which points to [R7](../membership/r7-newcomer-among-sybils.md) and not to the caches. Seeds 101 and 102 were not run.

@@ -1,4 +1,4 @@
-# T13 and T14: a program's word ranks too high for one restore, and out of reach for another (open)
+# T13 and T14: a program's word ranks too high for one restore, and out of reach for another
 
 **Found by** a model that reviewed the tests which were weakened when [the lag of 7 days](t9-program-ranks-below-marks.md) came back. All runs here are simulated.
 
@@ -16,3 +16,5 @@ T14: an offer of 8 days was restored 49 hours after an announce that the backup 
 
 **Tests.** `TestAProgramsWordOnABackupUndoesNoUpdateOfEightDays` and `TestARenewalOnABackupOutranksTheProgramsWordThatReadersHaveSeenSince` are expected to fail. T14's story with whole peers is not kept, since its 49 hours take over a minute.
 `TestARenewalOnABackupLosesToAnUpdateOfThirteenDays` and `TestARenewalOnABackupLosesToAProgramsRecentWordInASmallCommunity` guard what holds.
+
+**Since then.** What this page leaves open has been [fixed](../../copied-ledgers.md).

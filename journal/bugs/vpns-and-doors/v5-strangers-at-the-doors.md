@@ -18,7 +18,7 @@ A stop is refused if the client goes on to list its extensions, which a stopped 
 
 The first form asked for every announce, and Transmission then did not get 150 torrents announced in a minute. So an announce waits only 2 s for its turn, unless the client has just contradicted one.
 
-**Cost.** One local handshake for each start and stop, and that wait. By libtorrent's source, a torrent that has all the connections that it may have is refused until it has room. A client that has shaken hands for nothing is still believed, as [the threat model](../../../docs/threat-model.md#the-local-doors) says.
+**Cost.** One local handshake for each start and stop, and that wait. By libtorrent's source, a torrent that has all the connections that it may have is refused until it has room. A client that has shaken hands for nothing is still believed, as [the threat model](../../../docs/threat-model.md#the-local-listeners) says.
 
 **Tests.** "forgeries" in `TestBitTorrentAtHome` of `interop`, and `TestAnAnnounceOfATorrentThatTheClientLacksIsNotPublished` and `TestAStopOfATorrentThatTheClientServesEndsNothing` in `tracker`.
 

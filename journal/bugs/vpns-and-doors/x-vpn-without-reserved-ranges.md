@@ -10,4 +10,4 @@
 
 **Not covered.** One address still stands for all, so a VPN that leaves out 192.0.43.1 is not seen. In IPv6 the address is still the reserved `2001:db8::1`. Neither was run.
 
-**Test.** `TestNoLeaks`, "a VPN without reserved ranges". Only the scripts `vpn-founders-link-names-mapped-home.py` and `balanced-links-map-no-port.py` cover the mapper.
+**Test.** `TestNoLeaks`, "a VPN without reserved ranges". Only the script [`routers/port_mapping`](../../../lab/scripts/routers/port_mapping.py) covers the mapper.

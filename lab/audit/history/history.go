@@ -142,6 +142,7 @@ type Call struct {
 	Due, Start, End time.Duration
 	Status          int           // Of the last page, or 0 if there was no answer.
 	Problem         string        `json:",omitempty"` // The problem's detail, or why there was no answer.
+	Reason          string        `json:",omitempty"` // Why the node could not settle a lookup.
 	Malformed       string        `json:",omitempty"` // How the answer differed from the API's description.
 	Pages           int           `json:",omitempty"`
 	Packets         int           `json:",omitempty"` // What the node says that the call cost.
@@ -169,7 +170,12 @@ type Record struct {
 	At    time.Duration // When it arrived.
 	Page  int           `json:",omitempty"`
 	Early bool          `json:",omitempty"`
+	// Unconfirmed says that it came with a time-out.
+	Unconfirmed bool `json:",omitempty"`
 }
+
+// Settled reports whether the record is part of an answer. Others keep every promise but freshness.
+func (r Record) Settled() bool { return !r.Early && !r.Unconfirmed }
 
 // Compare orders two versions by their numbers.
 func (r Record) Compare(other Record) int {

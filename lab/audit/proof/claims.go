@@ -76,7 +76,7 @@ func fill(templates []string, own []netip.AddrPort) (filled []string) {
 		}
 		ips[blank] = blank[:len("/ip4/")] + a.Addr().String() + "/"
 		if len(templates) == 0 {
-			filled = append(filled, fmt.Sprint(ips[blank], "udp/", a.Port()))
+			filled = append(filled, strings.TrimSuffix(fmt.Sprint(ips[blank], "udp/", a.Port()), "/udp/0"))
 		}
 	}
 	for _, t := range templates {

@@ -51,3 +51,12 @@ func TestPublishedVectors(t *testing.T) {
 		signed[i] ^= 1
 	}
 }
+
+func TestOnlyThePortZeroIsLeftOutOfAnOwnersAddress(t *testing.T) {
+	for port, want := range map[string]string{"0000": "/ip4/10.20.61.1", "1d4c": "/ip4/10.20.61.1/udp/7500"} {
+		got, err := addressesIn(6, unhex("0a143d01"+port+"1101a2ff5ca8a9000005265c0000"))
+		if err != nil || len(got) != 1 || got[0] != want {
+			t.Errorf("the addresses are %v, with %v, and should be %s", got, err, want)
+		}
+	}
+}

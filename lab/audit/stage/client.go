@@ -24,6 +24,8 @@ var client = &http.Client{Timeout: 70 * time.Second, Transport: &http.Transport{
 type reply struct {
 	history.Record
 	Records      []history.Record
+	Unconfirmed  []history.Record
+	Reason       string
 	Receipts     []history.Receipt
 	Next         string
 	Total        int
@@ -104,6 +106,10 @@ func (st *stage) exchange(ctx context.Context, c *history.Call, cursor string) (
 			record.At, record.Page, record.Early = st.now(), c.Pages, early
 			c.Records = append(c.Records, st.intern(record))
 		}
+		for _, record := range r.Unconfirmed {
+			record.At, record.Page, record.Unconfirmed = st.now(), c.Pages, true
+			c.Records = append(c.Records, st.intern(record))
+		}
 		if early {
 			continue
 		}
@@ -130,6 +136,7 @@ func (r *reply) conclude(c *history.Call) {
 		c.Malformed = "the answer is not settled"
 	}
 	c.Receipts, c.Total, c.Problem, c.Packets = r.Receipts, r.Total, r.Detail, c.Packets+r.Cost.Packets
+	c.Reason = r.Reason
 	if c.More, c.Findable = r.Next != "", r.Findable; c.Op == history.Own {
 		c.Publications = r.Publications
 	}
@@ -249,7 +256,7 @@ func (st *stage) missed(c *history.Call) bool {
 	}
 	for owner, r := range st.expected[c.Key] {
 		if r.At < c.Start && time.Until(r.Expires) > time.Minute &&
-			!slices.ContainsFunc(c.Records, func(got history.Record) bool { return got.Owner == owner }) {
+			!slices.ContainsFunc(c.Records, func(got history.Record) bool { return got.Owner == owner && !got.Unconfirmed }) {
 			return true
 		}
 	}

@@ -158,8 +158,14 @@ func (st *stage) fitDisk(n int, disk history.Disk) error {
 		return nil
 	}
 	dir, identity := st.disk(n), filepath.Join(st.disk(n), "identity.toml")
+	_, unused := os.Stat(dir)
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return err
+	}
+	if n == 0 && unused != nil {
+		if err := os.WriteFile(filepath.Join(dir, "new-community"), nil, 0o600); err != nil {
+			return err
+		}
 	}
 	if disk == history.Old {
 		return errors.Join(os.CopyFS(dir, os.DirFS(dir+".old")), os.Chmod(identity, 0o600))

@@ -40,7 +40,7 @@ func TestRulesOfRushAndFounding(t *testing.T) {
 		{"nothing said of it", Interface, func(y *story) { y.seen(170, "") }},
 
 		{"findable, and found", "", func(y *story) { y.find(110, y.findable(105)) }},
-		{"findable, and not found", Unfindable, func(y *story) { y.findable(105); y.find(110) }},
+		{"findable, and not found", Unfindable, func(y *story) { y.save(102, 0); y.findable(105); y.find(110) }},
 		{"findable, and the one before is found", Unfindable, func(y *story) { y.findable(105); y.find(110, y.first) }},
 		{"left to its node 55 s ago", "", func(y *story) { y.entrust(105); y.find(160, y.first) }},
 		{"left to its node 65 s ago", Unfindable, func(y *story) { y.entrust(105); y.find(170, y.first) }},

@@ -20,13 +20,14 @@ func (j *judge) lookup(c *history.Call) {
 		}
 		j.expired(c, r)
 		j.rollback(c, r)
-		if !r.Early {
+		if r.Settled() {
 			j.stale(c, r)
 			j.oldCache(c, r, cached)
 			j.revived(c, r)
 			page = append(page, r)
 		}
 	}
+	j.noteUnconfirmed(c)
 	if c.Packets > 5000*max(c.Pages, 1) {
 		j.report.note("lookups that cost over 5,000 packets", c)
 	}
@@ -175,7 +176,7 @@ func (j *judge) found(c *history.Call, page []history.Record, right bool) {
 		s, owner := j.standing(o, c), j.h.Nodes[o.owner].Peer
 		has := slices.ContainsFunc(page, func(r history.Record) bool { return r.Owner == owner })
 		if has || room {
-			j.lost(o, c, s, has)
+			j.lost(o, c, s, has || j.answersUnconfirmed(c, owner))
 			j.denied(o, c, s, has)
 			j.hasty(c, s, has)
 			j.unfindable(o, c, page)

@@ -54,9 +54,12 @@ func rudeness(c *history.Call) string {
 	if c.Malformed != "" || !c.Reads() {
 		return c.Malformed
 	}
+	if len(unconfirmed(c)) > 0 && c.Status != http.StatusGatewayTimeout {
+		return "unconfirmed records came without a time-out"
+	}
 	pages := map[int][]string{}
 	for _, r := range c.Records {
-		if r.Early {
+		if !r.Settled() {
 			continue
 		}
 		if slices.Contains(pages[r.Page], r.Owner) || len(pages[r.Page]) == c.Limit {

@@ -37,7 +37,7 @@ func (j *judge) presence(c *history.Call, page []history.Record) bool {
 func presenceRudeness(c *history.Call) string {
 	rank := func(r history.Record) int { return slices.Index([]string{"true", "null", "false"}, string(r.Online)) }
 	switch {
-	case !c.Online:
+	case !c.Online || len(unconfirmed(c)) > 0:
 	case slices.ContainsFunc(c.Records, func(r history.Record) bool { return rank(r) < 0 }):
 		return "a record does not say whether its owner is online"
 	case !slices.IsSortedFunc(c.Records, func(a, b history.Record) int { return cmp.Compare(rank(a), rank(b)) }):

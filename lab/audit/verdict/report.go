@@ -173,7 +173,7 @@ func Story(h *history.History, prefix string) string {
 	return strings.Join(lines, "")
 }
 
-// describe shows a call on one line, with each record as owner@seq.
+// describe shows a call on one line, with each record as owner@seq, and a question mark if it is unconfirmed.
 func describe(h *history.History, c *history.Call) string {
 	number := func(peer string) int {
 		return slices.IndexFunc(h.Nodes, func(n history.Node) bool { return n.Peer == peer })
@@ -192,6 +192,9 @@ func describe(h *history.History, c *history.Call) string {
 	for _, r := range c.Records {
 		if !r.Early {
 			line += fmt.Sprintf(" %d@%d%s", number(r.Owner), r.Seq, r.Online)
+		}
+		if r.Unconfirmed {
+			line += "?"
 		}
 	}
 	if second := int(c.End.Seconds()); second < len(h.Wire) && h.Wire[second].Late > lag {

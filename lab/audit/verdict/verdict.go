@@ -35,6 +35,7 @@ const (
 func Judge(h *history.History) *Report {
 	j := &judge{
 		timeline: newTimeline(h), h: h, report: newReport(h), opened: map[string]opened{}, lists: map[int][]*history.Call{},
+		hot:    map[string]bool{},
 		number: map[string]int{}, offers: map[string][]*offer{}, shown: map[sighting][]shown{}, lastSeen: map[[2]string]time.Duration{},
 	}
 	for n, node := range h.Nodes {
@@ -74,6 +75,7 @@ type judge struct {
 	shown     map[sighting][]shown
 	lastSeen  map[[2]string]time.Duration // By key and owner, anywhere.
 	lists     map[int][]*history.Call     // Of what each node holds.
+	hot       map[string]bool             // The keys that a crowd of readers comes for.
 	full      bool                        // The hoarder has been turned away, in a call that has been judged.
 }
 
@@ -97,6 +99,9 @@ type shown struct {
 func (j *judge) enter(c *history.Call) {
 	if c.Writes() {
 		j.enterWrite(c)
+	}
+	if c.Draw == "hot" || c.Draw == "flash" {
+		j.hot[c.Key] = true
 	}
 	if c.Op == history.Held {
 		j.lists[c.Node] = append(j.lists[c.Node], c)

@@ -30,10 +30,15 @@ func TestRules(t *testing.T) {
 		tell func(*story)
 	}{
 		{"an honest answer", "", func(y *story) { y.find(110, y.first) }},
-		{"a bad signature", Forged, func(y *story) { r := y.first; r.Signed = slices.Clone(r.Signed); r.Signed[90]++; y.find(110, r) }},
+		{"a bad signature", Forged, func(y *story) {
+			r := y.first
+			r.Signed = slices.Clone(r.Signed)
+			r.Signed[90]++
+			y.find(110, r).More = true
+		}},
 		{"another key's record", Forged, func(y *story) { y.find(110, y.first).Key = strings.Repeat("cd", 32) }},
-		{"shown otherwise than signed", Forged, func(y *story) { r := y.first; r.Seq++; y.find(110, r) }},
-		{"content nobody asked for", Forged, func(y *story) { y.find(110, y.sign(105, time.Hour, "/ip4/192.0.2.1/tcp/9")) }},
+		{"shown otherwise than signed", Forged, func(y *story) { r := y.first; r.Seq++; y.find(110, r).More = true }},
+		{"content nobody asked for", Forged, func(y *story) { y.find(110, y.sign(105, time.Hour, "/ip4/192.0.2.1/tcp/9")).More = true }},
 		{"a bad signature held", Forged, func(y *story) { r := y.first; r.Signed = slices.Clone(r.Signed); r.Signed[90]++; y.held(20, r) }},
 		{"a higher number said to be held", Forged, func(y *story) { r := y.first; r.Seq++; y.held(0, r) }},
 		{"a withdrawal returned", Forged, func(y *story) { y.find(110, y.save(105, 0).Records[0]) }},
@@ -73,10 +78,17 @@ func TestRules(t *testing.T) {
 		{"missed with no signer left", "", func(y *story) { y.leave(105, 8); y.miss(110, 170) }},
 		{"missed after a failed withdrawal", "", func(y *story) { y.call(105, owner, h.Withdraw).Status = 503; y.miss(110, 170) }},
 
-		{"not found within a minute", "", func(y *story) { y.find(159) }},
+		{"unconfirmed for 60 s", Lost, func(y *story) { y.doubt(110, 170, 12) }},
+		{"unconfirmed where most were away", "", func(y *story) { y.doubt(110, 170, 13) }},
+		{"old and unconfirmed", "", func(y *story) { y.save(105, time.Hour); y.doubt(170, 170, 0) }},
+		{"unconfirmed and going back", Rollback, func(y *story) { y.find(110, y.save(105, time.Hour).Records[0]); y.doubt(120, 120, 0) }},
+		{"unconfirmed in an answer", Interface, func(y *story) { r := y.first; r.Unconfirmed = true; y.find(110, y.first, r) }},
+
+		{"not found within a minute", Denied, func(y *story) { y.find(159) }},
 		{"not found after a minute", Denied, func(y *story) { y.find(162) }},
 		{"not found in a cut", Denied, func(y *story) { y.cut(150, 170, reader); y.find(162) }},
-		{"saved beyond a cut", "", func(y *story) { y.cut(90, 170, reader); y.find(162) }},
+		{"saved beyond a cut", "", func(y *story) { y.cut(90, 170, owner); y.find(162) }},
+		{"saved beyond a cut, on its larger side", Denied, func(y *story) { y.cut(90, 170, reader); y.find(162) }},
 		{"saved beyond a cut that is over", Denied, func(y *story) { y.cut(90, 161, reader); y.find(162) }},
 		{"not found with one signer left", Denied, func(y *story) { y.leave(105, 7); y.find(162) }},
 		{"not found with no signer left", "", func(y *story) { y.leave(105, 8); y.find(162) }},
@@ -150,7 +162,7 @@ func TestRules(t *testing.T) {
 		{"a withdrawal forgotten too soon", ShortKeep, func(y *story) { y.keep = time.Time{}; y.save(105, 0) }},
 		{"the same, from an empty disk", "", func(y *story) { y.keep = time.Time{}; y.restart(102, owner, h.Empty); y.save(105, 0) }},
 
-		{"a lookup of 12 s", Overdue, func(y *story) { y.find(110).End = 122 * s }},
+		{"a lookup of 12 s", Overdue, func(y *story) { y.find(110, y.first).End = 122 * s }},
 		{"a paused lookup of 12 s", "", func(y *story) { y.find(110).End = 122 * s; y.event(111, h.Pause, reader) }},
 		{"stuck catching up", NotServing, func(y *story) { y.event(110, h.Role, 9).Name = "catching-up"; y.find(175, y.first) }},
 		{"serving behind a NAT", FalseServing, func(y *story) { y.event(110, h.Role, hidden).Name = "serving" }},
@@ -405,4 +417,16 @@ func (y *story) sign(at int, ttl time.Duration, address string) h.Record {
 	}
 	r.Signed = append(body, ed25519.Sign(y.secrets[owner], y.Network.Message("record", body))...)
 	return r
+}
+
+// doubt has so many of the closest nodes restart, and then shows the first version as unconfirmed every 10 s.
+func (y *story) doubt(from, to, away int) {
+	for n := range away {
+		y.restart(105, n+1, h.Same)
+	}
+	r := y.first
+	r.Unconfirmed = true
+	for at := from; at <= to; at += 10 {
+		y.find(at, r).Status = 504
+	}
 }

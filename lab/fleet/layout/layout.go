@@ -67,6 +67,13 @@ func API(peer plan.PeerID) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(peer>>16), byte(peer >> 8), byte(peer)}), 7401)
 }
 
+// Gateway returns where a peer's node serves HTTP to every machine, if it is a public gateway.
+func (l *Layout) Gateway(peer plan.PeerID) netip.AddrPort {
+	first := l.addresses[peer][0]
+	// The node has its own port in TCP too, for its tracker.
+	return netip.AddrPortFrom(first.Addr(), uint16(FirstPort-plan.Classes+plan.Class(peer)))
+}
+
 // place gives a peer the first free address that shows its class.
 func (l *Layout) place(peer plan.PeerID, subnet int) error {
 	for _, ip := range l.ipsFor(peer, subnet) {

@@ -1,7 +1,7 @@
 //go:build linux
 
-// Package netns runs a program again in a network namespace of its own, and with mounts of its own. The namespace has
-// no name and no way out, and the kernel removes it, with all its rules and mounts, when its last process ends.
+// Package netns makes the lab's network namespaces, for a whole program or for one thread. A namespace has no name and
+// no way out, and the kernel removes it, with all its rules and mounts, when its last process ends.
 package netns
 
 import (
@@ -20,8 +20,8 @@ import (
 // marker is set in the environment of the program that runs inside.
 const marker = "LANTERNWAY_LAB_NAMESPACE"
 
-// Enter returns only inside a new namespace, with its loopback interface up, or with an error. To get there it starts
-// the program again with the same arguments and any more, and exits as that copy does.
+// Enter returns only inside a new namespace, with its loopback interface up and mounts of its own, or with an error. To
+// get there it starts the program again with the same arguments and any more, and exits as that copy does.
 func Enter(more ...string) error {
 	if os.Getenv(marker) != "" {
 		return raiseLoopback()

@@ -27,22 +27,26 @@ func (g *Gauge) Read(children []*Process) (cpu, memory history.Use) {
 	var used history.Use
 	used.Lab, used.Nodes, memory.Lab = useOf(os.Getpid())
 	for _, child := range children {
-		ticks, _, kib := useOf(child.PID())
+		ticks, _, kib := useOf(child.Pid)
 		used.Nodes, memory.Nodes = used.Nodes+ticks, memory.Nodes+kib
 	}
 	// A child that is being killed is counted in neither way for a moment.
 	used.Nodes = max(used.Nodes, g.used.Nodes)
 
-	const idle, waitingForDisk, stolen, kinds = 3, 4, 7, 8
+	const system, idle, waitingForDisk, hardInterrupts, softInterrupts, stolen, kinds = 2, 3, 4, 5, 6, 7, 8
 	var passed int64
 	ticks := numbersAfter("/proc/stat", "cpu ")
 	for _, n := range ticks[:kinds] {
 		passed += n
 	}
 	used.All, used.Stolen = passed-ticks[idle]-ticks[waitingForDisk], ticks[stolen]
+	used.Kernel, used.Disk = ticks[system], ticks[waitingForDisk]
+	used.Interrupts = ticks[hardInterrupts] + ticks[softInterrupts]
 	share := func(now, before int64) int64 { return 1000 * (now - before) / max(passed-g.passed, 1) }
 	cpu = history.Use{Nodes: share(used.Nodes, g.used.Nodes), Lab: share(used.Lab, g.used.Lab), All: share(used.All, g.used.All)}
 	cpu.Stolen = share(used.Stolen, g.used.Stolen)
+	cpu.Kernel, cpu.Disk = share(used.Kernel, g.used.Kernel), share(used.Disk, g.used.Disk)
+	cpu.Interrupts = share(used.Interrupts, g.used.Interrupts)
 	g.passed, g.used = passed, used
 
 	memory.All = numbersAfter("/proc/meminfo", "MemTotal:")[0] - numbersAfter("/proc/meminfo", "MemAvailable:")[0]

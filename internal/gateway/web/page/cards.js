@@ -94,16 +94,21 @@ export function showHeld({ records, total }) {
 
 export function recordList(records, { blockable } = {}) {
   const row = (r) =>
-    el("li", lookUpButton("peers", r.owner), expiry(r), blockable && actionButton("block", r.owner, "Block"),
-      el("div.quiet", presence(r), reach(r), places(r).map((a) => el("code", a))));
+    el("li", lookUpButton("peers", r.owner), expiry(r), blockable && el("span", { "data-owner": r.owner }, blockButton(r.owner)),
+      el("div.quiet", presence(r), reach(r), places(r)));
   return el("ul.rows.records", records.map(row));
 }
 
-// As in the command, an address with a path is shown as its URL.
-function places({ addresses, urls = [] }) {
-  const withPaths = urls.filter((url) => /^\w+:\/\/[^/]*\/./.test(url));
-  const others = addresses.filter((a) => !a.includes("/http-path/"));
-  return others.length + withPaths.length === addresses.length ? [...withPaths, ...others] : addresses;
+export const blockButton = (owner) => actionButton("block", owner, "Block");
+
+// places shows the addresses of web servers as links, and any others as they are. A stranger has written them, so
+// only http and https become a link, whose text is where it leads. The server there is not told of this page.
+export function places({ addresses, urls = [] }) {
+  const links = urls.filter((url) => /^https?:\/\//.test(url));
+  const others = addresses.filter((a) => !/\/tcp\/\d+\/(tls\/)?https?(\/http-path\/[^/]*)?$/.test(a));
+  const link = (url) => el("code", el("a", { href: url, target: "_blank", rel: "noopener noreferrer nofollow" }, url));
+  const isWhole = others.length + links.length >= addresses.length;
+  return [...links.map(link), ...(isWhole ? others : addresses).map((a) => el("code", a))];
 }
 
 // presence says nothing of a record whose owner was not checked.

@@ -1,13 +1,14 @@
 // The page asks for the node's status while it is in view, and shows it.
 
+import { reviewMessages } from "./actions.js";
 import { ask, hasToken, problemOf, setClock, useToken } from "./api.js";
 import { showCost, showFacts, showHealth, showHeld } from "./cards.js";
-import { refreshLibrary, showProgress } from "./library.js";
+import { followRows, refreshLibrary, showProgress } from "./library.js";
+import { refreshMembers } from "./members.js";
 import { testOnce } from "./search.js";
-import { followCap, refreshSettings } from "./settings.js";
+import { refreshSettings } from "./settings.js";
 import "./share.js";
 import { el, show } from "./show.js";
-import { followWithdrawals } from "./withdrawals.js";
 
 const statusPeriod = 2000;
 // A node that takes longer than this over its status is not shown as well.
@@ -20,13 +21,15 @@ const listsLate = 60_000;
 const node = document.getElementById("node");
 const unlock = document.getElementById("unlock");
 let lists = { at: -Infinity };
+let roll = { at: -Infinity };
 let timer;
 
 async function refresh() {
   clearTimeout(timer);
   if (document.hidden) return;
   try {
-    await showNode(await ask("v1/status", statusSeconds));
+    const asked = performance.now();
+    await showNode(await ask("v1/status", statusSeconds), asked);
   } catch {
     showTrouble({
       level: "problem",
@@ -39,7 +42,7 @@ async function refresh() {
   if (unlock.hidden) timer = setTimeout(refresh, statusPeriod);
 }
 
-async function showNode(status) {
+async function showNode(status, asked) {
   unlock.hidden = problemOf(status) !== "token";
   if (!unlock.hidden) {
     const title = hasToken() ? "That is not the token" : "This node needs its token";
@@ -54,26 +57,33 @@ async function showNode(status) {
   showFacts(status);
   showHealth(status);
   showCost(status);
-  followCap(status);
   showProgress(status);
   node.hidden = false;
   node.classList.remove("stale");
   testOnce(status);
 
-  if (await followWithdrawals(status)) lists = { at: -Infinity };
+  // If these fail, the next status says why.
+  await Promise.all([followRows(status), reviewMessages(status, asked)]).catch(() => {});
   await refreshLists(status);
 }
 
 async function refreshLists(status) {
   const lengths = [status.published, status.unsaved, status.held, status.refusals?.map((r) => r.keys)].join();
-  if (performance.now() - lists.at < (lengths === lists.lengths ? listsLate : listsSoon)) return;
-  lists = { lengths, at: performance.now() };
-  await Promise.all([ask("v1/held?limit=4").then(showHeld), refreshLibrary(), refreshSettings(status)]);
+  const isDue = performance.now() - lists.at >= (lengths === lists.lengths ? listsLate : listsSoon);
+  if (isDue) lists = { lengths, at: performance.now() };
+  // A member that is off takes seconds to show that, which must not hold up the status.
+  const company = [status.role, status.behind_routers, status.contacts < 100 && status.contacts].join();
+  if (performance.now() - roll.at >= (company === roll.company ? listsLate : listsSoon)) {
+    roll = { company, at: performance.now() };
+    refreshMembers().catch(() => {});
+  }
+  await Promise.all([refreshSettings(status), ...(isDue ? [ask("v1/held?limit=4").then(showHeld), refreshLibrary()] : [])]);
 }
 
 function showTrouble(finding) {
   showDiagnosis([finding]);
   show("progress");
+  lists = { at: -Infinity };
   node.classList.add("stale");
 }
 

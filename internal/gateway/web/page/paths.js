@@ -1,7 +1,7 @@
 // The drawing of a lookup. This node is in the middle, each ring is one more hop,
 // and each peer hangs from the one that named it.
 
-import { count, el, hostPort, number, short, show, sum, svg, wait } from "./show.js";
+import { count, el, hostPort, keepingPlace, number, short, show, sum, svg, wait } from "./show.js";
 
 const radius = 180;
 const hub = 21;
@@ -37,7 +37,7 @@ export function showPaths(steps) {
   const caption = el("figcaption", hint);
   const drawn = steps.length > 0;
   // These have listeners of their own, so they are replaced even if they look the same.
-  document.getElementById("paths").replaceChildren(...(drawn ? [draw(peers, rings, caption), legend(steps), caption] : []));
+  keepingPlace(() => document.getElementById("paths").replaceChildren(...(drawn ? [draw(peers, rings, caption), legend(steps), caption] : [])));
   show("steps", drawn && table(peers, steps.length));
 }
 

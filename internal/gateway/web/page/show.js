@@ -9,7 +9,7 @@ function make(namespace, name, rest) {
   const [tag, ...classes] = name.split(".");
   const element = document.createElementNS(namespace, tag);
   if (classes.length) element.classList.add(...classes);
-  for (const part of rest.flat().filter(Boolean)) {
+  for (const part of rest.flat(Infinity).filter(Boolean)) {
     if (part instanceof Node || typeof part !== "object") element.append(plain(part));
     else for (const [key, value] of Object.entries(part)) element.setAttribute(key, plain(value));
   }
@@ -23,7 +23,24 @@ const plain = (part) => (typeof part === "string" ? part.replace(invisible, "\uF
 
 // show fills the element with that id. It leaves alone what has not changed,
 // so that the user's selection, focus and place in a list outlast a refresh.
-export const show = (id, ...children) => fill(document.getElementById(id), el("div", ...children));
+export const show = (id, ...children) => keepingPlace(() => fill(document.getElementById(id), el("div", ...children)));
+
+// reactionTime is how long after the page has moved a click may still be meant for what was there before.
+const reactionTime = 700;
+let movedAt = -Infinity;
+
+export const hasJustMoved = () => performance.now() - movedAt < reactionTime;
+
+// keepingPlace makes a change, and scrolls so that the row under the pointer stays there.
+export function keepingPlace(change) {
+  const row = document.querySelector(".rows > li:hover");
+  const before = row?.getBoundingClientRect().bottom;
+  change();
+  if (!row?.isConnected) return;
+  const shift = () => row.getBoundingClientRect().bottom - before;
+  if (Math.abs(shift()) >= 1) scrollBy({ top: shift(), behavior: "instant" });
+  if (Math.abs(shift()) >= 2) movedAt = performance.now(); // The page cannot scroll that far.
+}
 
 function fill(parent, model) {
   const [old, fresh] = [[...parent.childNodes], [...model.childNodes]];
@@ -36,7 +53,7 @@ function fill(parent, model) {
   parent.append(...fresh.slice(old.length));
 }
 
-const isList = (node) => ["UL", "LI"].includes(node.nodeName);
+const isList = (node) => ["UL", "LI"].includes(node.nodeName) || node.className === "faults";
 
 export const fact = (name, value) => el("div", el("dt", name), el("dd", value));
 export const figure = (value, words) => el("p.figure", el("strong", value), ` ${words}`);
@@ -64,5 +81,6 @@ export function span(seconds) {
 // hostPort shortens the multiaddr of a UDP socket.
 export function hostPort(multiaddr) {
   const [, family, host, , port] = multiaddr.split("/");
+  if (!port) return host;
   return family === "ip6" ? `[${host}]:${port}` : `${host}:${port}`;
 }

@@ -1,0 +1,139 @@
+package dht
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+// Lost reports whether the peer may lack its community's records, and so never says that a key has nothing.
+func (p *Peer) Lost() bool { return p.repairer.Lost() && p.Role() != Client }
+
+// Missing returns the members whose silence keeps the peer in doubt.
+func (p *Peer) Missing() []identity.Key { return p.repairer.Missing() }
+
+// Forget takes the operator's word that a member and its disk are gone for good. The call ends once that is on disk.
+//
+// The peer's own key stands for its earlier store and all the members in that, so the community then begins here. That
+// ends a loss, at this peer and soon at all who have inherited it.
+func (p *Peer) Forget(now time.Time, member identity.Key) Call {
+	c := p.open(now, wire.ForPublish)
+	var err error
+	if member != p.env.Self.Key {
+		err = p.repairer.Forget(member)
+	} else if p.Lost() {
+		p.repairer.Found()
+	}
+	if err != nil {
+		p.calls.tell(c, Result{Err: fmt.Errorf("%w: %w", ErrInvalid, err)})
+	} else {
+		p.journal.WhenDurable(p.journal.Written(), func(err error) { p.calls.tell(c, Result{Err: err}) })
+	}
+	p.env.RunDue()
+	return c.id
+}
+
+// restoreLineage finds out whether the disk goes back to the community's founding. damaged says that records are
+// missing from it. This must be written before anything else that would make the disk look used.
+func (p *Peer) restoreLineage(peers map[string]string, newborn, damaged bool) {
+	book := p.roll.book
+	known := p.repairer.RestoreLineage(peers)
+	// A copy from before the other members came is worth no more than no store.
+	early := p.env.Copied && !book.RemembersOthers()
+	switch {
+	case p.env.Founding:
+		p.repairer.Found()
+	case damaged, early:
+		p.repairer.BreakLineage(!book.KnowsOthers())
+	case known:
+	case newborn || !isUsed(peers), p.wasOnlyClient():
+		p.repairer.BreakLineage(!book.KnowsOthers())
+	default:
+		p.repairer.Found()
+	}
+	for _, key := range []string{"lost-since", "lost-until"} {
+		if peers[key] != "" {
+			p.journal.Write(Entry{Shelf: disk.Peers, Key: key})
+		}
+	}
+	if !p.env.Founding && !p.holdsForOthers() {
+		p.wasAloneAt = strings.Fields(peers[aloneAtKey])
+	}
+	p.noteAloneAt()
+}
+
+// wasOnlyClient reports whether a store that has just been loaded is that of a client, which has none of the records.
+func (p *Peer) wasOnlyClient() bool {
+	return p.roll.book.KnowsOthers() && !p.server.Loaded() && p.nat.Open() == [2]netip.AddrPort{}
+}
+
+// isUsed reports whether a store without a lineage is one that a member of an earlier release has used.
+func isUsed(peers map[string]string) bool {
+	for key := range peers {
+		// A salvage and a light client leave these in a store that has nothing else.
+		if !slices.Contains([]string{disk.ForgotKey, whoseKey, uptimeKey}, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// An image of a whole disk does not show that it is a copy. One that remembers no other member may be from before they
+// came, and they find its peer again only where it was. So a peer that is alone keeps its machine's addresses on disk.
+const aloneAtKey = "alone-at"
+
+// noteAloneAt compares the machine's first addresses with the disk's, and replaces those after noting any doubt.
+func (p *Peer) noteAloneAt() {
+	is := p.machineAddrs()
+	if len(is) == 0 || p.guide != nil {
+		return
+	}
+	stayed := slices.ContainsFunc(is, func(addr string) bool { return slices.Contains(p.wasAloneAt, addr) })
+	wasAlone := len(p.wasAloneAt) > 0
+	if wasAlone && !stayed && !p.roll.book.KnowsOthers() {
+		p.repairer.BreakLineage(true)
+	}
+	p.wasAloneAt = nil
+	if e := p.aloneAtEntry(); (wasAlone || e.Value != "") && p.journal.Err() == nil {
+		p.journal.Write(e)
+	}
+}
+
+// aloneAtEntry has no value if the peer knows others, or has had no address.
+func (p *Peer) aloneAtEntry() Entry {
+	e, addrs := Entry{Shelf: disk.Peers, Key: aloneAtKey}, p.wasAloneAt
+	if len(addrs) == 0 {
+		addrs = p.machineAddrs()
+	}
+	if !p.roll.book.KnowsOthers() {
+		e.Value = strings.Join(addrs, " ")
+	}
+	return e
+}
+
+func (p *Peer) machineAddrs() (addrs []string) {
+	for _, local := range p.nat.Machine() {
+		if local.Addr().IsGlobalUnicast() {
+			addrs = append(addrs, local.Addr().String())
+		}
+	}
+	return addrs
+}
+
+// holdsForOthers reports whether the store is that of a community in use, whose other peers may all be behind routers.
+func (p *Peer) holdsForOthers() bool {
+	self := record.TagOf(p.env.Self.Key)
+	for b := range p.server.Briefs(wire.Everything) {
+		if b.Place().Owner != self && b.Live(p.env.Now()) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,31 @@
+package ipfs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+)
+
+// Two histories look alike here. In both, Kubo has provided a file for a day, and the node has been off for longer.
+// Kubo has either kept the file or unpinned it, and one that is not attached cannot be asked which.
+func TestAFileOfAKuboThatIsNotAttachedComesBackOnlyIfItsNextRoundHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, kept, unpinned := &fakeNode{}, cids(2)[:1], cids(2)[1:]
+		book := leasetest.New(t, node)
+		before := routerOn(t, node, book)
+		for _, c := range cids(2) {
+			ask(before, "PUT", "providers/", "", provideBodyFor(kubo, c, "", 24*time.Hour))
+		}
+		time.Sleep(25 * time.Hour)
+		after := routerOn(t, node, book)
+		if after.CatchUp(t.Context()); leased(after, cids(2)) > 0 {
+			t.Error("a file that may have been unpinned is published again")
+		}
+		ask(after, "PUT", "providers/", "", provideBodyFor(kubo, kept[0], "", 24*time.Hour))
+		if leased(after, kept) != 1 || leased(after, unpinned) != 0 {
+			t.Error("the next round has not brought back just its own files")
+		}
+	})
+}

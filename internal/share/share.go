@@ -1,0 +1,401 @@
+// Package share keeps a node's records in step with a folder, as a client of the node's API.
+//
+// The node says which files it publishes for the folder, and the folder which there are. A Share sends the difference,
+// and keeps no list of its own on disk. So a kill at any moment leaves nothing that the next run cannot put right.
+package share
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/folder"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+)
+
+const (
+	// listPeriod is the least time between two listings by the node. They take at most one part in listShare of the time.
+	listPeriod, listShare = 30 * time.Second, 100
+	// termsPeriod is how soon a quiet share learns that the rule for VPNs has withheld its files, or let them pass.
+	termsPeriod = 3 * time.Second
+	// removalWait is how long withdrawals wait while files are hashed. A file that has only moved then stays published.
+	removalWait = 10 * time.Second
+)
+
+// ErrNewInterface means that the node no longer has the network interface that a [Server] was opened for.
+var ErrNewInterface = errors.New("the node's --interface has changed")
+
+// A Config says what to share, and how.
+type Config struct {
+	Node   *api.Client
+	Folder *folder.Folder
+	// ID names the folder at the node.
+	ID    string
+	Place Place
+	// Catalog is nil if none is to be published.
+	Catalog *Catalog
+	// TTL is how long a record lasts, or zero for the node's default.
+	TTL time.Duration
+	// Warn is told of a file that cannot be published as it should be.
+	Warn func(error)
+}
+
+// A Share is for one goroutine.
+type Share struct {
+	Config
+	// terms is the node's last word on how the files are published, and route how they are reached.
+	terms api.Shared
+	route string
+	// published is what the node has, or nil if that must be asked. stale has the sums that may differ from the folder.
+	published map[folder.Sum]entry
+	stale     map[folder.Sum]struct{}
+	// pending has the keys whose change has not been seen to be saved.
+	pending map[lanternway.Key]struct{}
+	// nextList is when to list again, asked when the terms came, and removing since when withdrawals have waited.
+	nextList, asked, removing time.Time
+	// refused has the files that have been warned of.
+	refused map[folder.Sum]struct{}
+	totals  Totals
+	// wasPassed says that the rule for VPNs has let the files pass at some time. Until then nobody has heard of them.
+	wasPassed bool
+}
+
+// Totals count keys. Added and Removed are since the start.
+type Totals struct{ Published, Added, Removed, Refused int }
+
+// An entry is how the node publishes one file.
+type entry struct {
+	tag uint64
+	// due is when to ask for it again, in Unix milliseconds, unless the node renews it.
+	due int64
+}
+
+// New returns a Share that has yet to take its first step.
+func New(cfg Config) *Share {
+	return &Share{
+		Config: cfg, stale: map[folder.Sum]struct{}{},
+		pending: map[lanternway.Key]struct{}{}, refused: map[folder.Sum]struct{}{},
+	}
+}
+
+// Succeed has s remember what an earlier Share of its folder has had published, if there was one.
+func (s *Share) Succeed(earlier *Share) {
+	if earlier != nil {
+		s.published, s.wasPassed = earlier.published, earlier.wasPassed
+	}
+}
+
+// Totals returns the counts so far.
+func (s *Share) Totals() Totals {
+	t := s.totals
+	t.Published, t.Refused = len(s.published), len(s.refused)
+	return t
+}
+
+// Program returns what the rule for VPNs says of the share, or nil if that does not apply.
+func (s *Share) Program() *egress.Program { return s.terms.Program }
+
+// Relist has the next step ask the node what it has.
+func (s *Share) Relist() { s.nextList = time.Time{} }
+
+// Step tells the node what has changed. It reports whether the node then has all that the folder is known to have.
+// After an error it may be called again.
+func (s *Share) Step(ctx context.Context) (inStep bool, err error) {
+	inStep, err = s.step(ctx)
+	if err != nil {
+		s.Relist() // The node may have taken a change whose answer was lost.
+	}
+	return inStep, err
+}
+
+func (s *Share) step(ctx context.Context) (bool, error) {
+	if time.Since(s.asked) > termsPeriod {
+		if err := s.send(ctx, api.ShareChange{}); err != nil {
+			return false, err
+		}
+	}
+	if route := s.Place.route(); route != s.route || time.Now().After(s.nextList) {
+		s.route = route
+		if err := s.list(ctx); err != nil {
+			return false, err
+		}
+	}
+	progress := s.Folder.Progress()
+	changes := s.Folder.Changes()
+	if len(changes) > 0 {
+		s.Catalog.outdate()
+	}
+	gone, err := s.add(ctx, changes)
+	if err != nil {
+		return false, err
+	}
+	if versions := s.Catalog.update(s.entries, progress.Busy()); len(versions) > 0 {
+		gone, err = s.add(ctx, versions)
+		if err != nil {
+			return false, err
+		}
+	}
+	if len(gone) == 0 {
+		s.removing = time.Time{}
+	} else if s.removing.IsZero() {
+		s.removing = time.Now()
+	}
+	// Until the first scan has ended, a file that has not been found may still be there.
+	if progress.Scanned && (!progress.Busy() || time.Since(s.removing) > removalWait) {
+		if err := s.remove(ctx, gone); err != nil {
+			return false, err
+		}
+	}
+	pointed, err := s.Catalog.point(ctx, s)
+	isPassed := standingIn(s.terms) != egress.Checking || len(s.published) == 0
+	return pointed && isPassed && len(s.stale) == 0 && !progress.Busy(), err
+}
+
+// entries returns the folder's files but for those that cannot be published, which no follower could fetch.
+func (s *Share) entries() []folder.Entry {
+	return slices.DeleteFunc(s.Folder.Entries(), func(e folder.Entry) bool {
+		_, isRefused := s.refused[e.Sum]
+		return isRefused
+	})
+}
+
+// list asks the node what it has, and has every file compared with that.
+func (s *Share) list(ctx context.Context) error {
+	began := time.Now()
+	if err := s.send(ctx, api.ShareChange{}); err != nil {
+		return err
+	}
+	listing, err := s.Node.SharedFiles(ctx, s.ID)
+	if err != nil {
+		return err
+	}
+	had := s.published
+	s.published = make(map[folder.Sum]entry, len(listing.Files))
+	// Readers may still get a file that the node has forgotten, as with its store. It is added again, or else withdrawn.
+	for sum := range had {
+		if s.wasPassed {
+			s.published[sum], s.stale[sum] = entry{}, struct{}{}
+		}
+	}
+	clear(s.pending)
+	for _, f := range listing.Files {
+		sum, _ := f.Key.SHA256()
+		tag, _ := strconv.ParseUint(f.Tag, 36, 64) // Any other differs from the one that it should have.
+		s.published[sum], s.stale[sum] = entry{tag, s.dueOf(began, f.SecondsLeft)}, struct{}{}
+		if f.Pending {
+			s.pending[f.Key] = struct{}{}
+		}
+	}
+	for _, sum := range slices.Concat(s.Folder.Sums(), s.Catalog.sums()) {
+		s.stale[sum] = struct{}{}
+	}
+	wait := max(listPeriod, listShare*time.Since(began))
+	if !s.Place.renewed() {
+		wait = min(wait, s.lifetime()/6) // Leases are asked for again after a listing.
+	}
+	s.nextList = time.Now().Add(wait)
+	return nil
+}
+
+func (s *Share) lifetime() time.Duration { return seconds(s.terms.TTLSeconds) }
+
+func seconds(n float64) time.Duration { return time.Duration(n * float64(time.Second)) }
+
+// dueOf returns when a lease is a third of the way through its life.
+func (s *Share) dueOf(asked time.Time, secondsLeft float64) int64 {
+	return asked.Add(seconds(secondsLeft) - s.lifetime()*2/3).UnixMilli()
+}
+
+// add sends the changed and stale files that the node lacks or has otherwise, and returns those that the folder no
+// longer has.
+func (s *Share) add(ctx context.Context, changed []folder.Sum) (gone []folder.Sum, err error) {
+	for _, sum := range changed {
+		s.stale[sum] = struct{}{}
+	}
+	var batch []api.SharedFile
+	entries, now := map[folder.Sum]entry{}, time.Now()
+	flush := func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		change := api.ShareChange{Files: batch}
+		if sum, has := s.Catalog.present(); has && entries[sum] != (entry{}) {
+			change.First = keyOf(sum) // Followers see no change until the pointer can be set to it.
+		}
+		if err := s.send(ctx, change); err != nil {
+			return err
+		}
+		for sum, l := range entries {
+			if _, had := s.published[sum]; !had {
+				s.totals.Added++
+			}
+			s.published[sum], s.pending[keyOf(sum)] = l, struct{}{}
+			delete(s.stale, sum)
+			s.Catalog.sent(sum)
+		}
+		batch = nil
+		clear(entries)
+		return nil
+	}
+	for sum := range s.stale {
+		file, tag, exists := s.wanted(sum)
+		has, published := s.published[sum]
+		lasts := s.Place.renewed() || now.UnixMilli() < has.due
+		switch current := published && has.tag == tag && lasts; {
+		case !exists && published:
+			gone = append(gone, sum)
+		case !exists, current:
+			delete(s.stale, sum)
+		default:
+			batch = append(batch, file)
+			entries[sum] = entry{tag, s.dueOf(now, s.terms.TTLSeconds)}
+		}
+		if len(batch) == api.MaxBatch {
+			if err := flush(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return gone, flush()
+}
+
+// wanted returns how a sum should be published, and a tag that changes with any part of that.
+func (s *Share) wanted(sum folder.Sum) (file api.SharedFile, tag uint64, exists bool) {
+	within, exists := s.Folder.PathOf(sum)
+	if !exists {
+		within, exists = s.Catalog.pathOf(sum)
+	}
+	if !exists {
+		delete(s.refused, sum)
+		return file, 0, false
+	}
+	addresses, err := s.Place.addressesOf(sum, within)
+	if err != nil {
+		if _, warned := s.refused[sum]; !warned {
+			s.Warn(fmt.Errorf("%q is left out: %w", within, err))
+		}
+		s.refused[sum] = struct{}{}
+		return file, 0, false
+	}
+	delete(s.refused, sum)
+	file = api.SharedFile{Key: keyOf(sum), Name: path.Join(filepath.Base(s.Folder.Path), within), Addresses: addresses}
+	file.Path = path.Join(filepath.ToSlash(s.Folder.Path), within)
+	tag = xxh3.Hash(fmt.Append(nil, file.Name, addresses, tagged(s.terms), s.Place.renewed()))
+	file.Tag = strconv.FormatUint(tag, 36)
+	return file, tag, true
+}
+
+func (s *Share) remove(ctx context.Context, gone []folder.Sum) error {
+	for sums := range slices.Chunk(gone, api.MaxBatch) {
+		var keys api.Keys
+		for _, sum := range sums {
+			keys = append(keys, keyOf(sum))
+		}
+		if _, err := s.Node.Share(ctx, s.ID, api.ShareChange{Remove: keys}); err != nil {
+			return err
+		}
+		for i, sum := range sums {
+			delete(s.published, sum)
+			delete(s.stale, sum)
+			s.pending[keys[i]] = struct{}{}
+		}
+		s.totals.Removed += len(sums)
+	}
+	return nil
+}
+
+func (s *Share) send(ctx context.Context, change api.ShareChange) error {
+	change.TTLSeconds, change.Renew = s.ttlSeconds(), new(s.Place.renewed())
+	change.Local, change.Port = s.Place.local()
+	terms, err := s.Node.Share(ctx, s.ID, change)
+	if err != nil {
+		return err
+	}
+	if server, serves := s.Place.(*Server); serves && server.device != terms.Interface {
+		return ErrNewInterface
+	}
+	if tagged(terms) != tagged(s.terms) || standingIn(terms) != standingIn(s.terms) {
+		s.Relist()
+	}
+	s.terms, s.asked = terms, time.Now()
+	s.wasPassed = s.wasPassed || standingIn(terms) == egress.Published
+	return nil
+}
+
+// tagged returns those of the terms that every file's tag stands for. A node may forget the names of what it withholds.
+func tagged(terms api.Shared) string {
+	return fmt.Sprint(terms.TTLSeconds, " ", terms.Source, standingIn(terms) == egress.Withheld)
+}
+
+func standingIn(terms api.Shared) egress.Standing {
+	if terms.Program == nil {
+		return egress.Published
+	}
+	return terms.Program.Standing
+}
+
+func (s *Share) ttlSeconds() *float64 {
+	if s.TTL == 0 {
+		return nil
+	}
+	return new(s.TTL.Seconds())
+}
+
+// WithdrawAll ends all that the node is known to publish for the folder.
+func (s *Share) WithdrawAll(ctx context.Context) error {
+	return errors.Join(s.Catalog.unpoint(ctx, s.Node), s.remove(ctx, slices.Collect(maps.Keys(s.published))))
+}
+
+// Unsaved is what is left of a Share's changes.
+type Unsaved struct {
+	// Keys counts them. Readers get the Findable among them, in a network that is too small to save anything.
+	Keys, Findable int
+	// Queued and SecondsLeft are for all that the node has to do.
+	Queued, SecondsLeft int
+	// Setback is why a publish has failed, if one has.
+	Setback string
+}
+
+// Unsaved asks the node which changes it has yet to save.
+func (s *Share) Unsaved(ctx context.Context) (u Unsaved, err error) {
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.pending)), api.MaxBatch) {
+		progress, err := s.Node.Progress(ctx, keys)
+		if err != nil {
+			return u, err
+		}
+		// The node forgets a withdrawal once that is saved. A file that it does not know is not published.
+		for _, key := range keys {
+			sum, _ := key.SHA256()
+			if _, isWanted := s.published[sum]; !isWanted {
+				delete(s.pending, key)
+			}
+		}
+		u.Queued, u.SecondsLeft = progress.Queued, progress.SecondsLeft
+		for _, p := range progress.Publications {
+			sum, _ := p.Key.SHA256()
+			if _, isWanted := s.published[sum]; p.Saved && !(isWanted && p.Withdrawn) {
+				delete(s.pending, p.Key)
+				continue
+			}
+			s.pending[p.Key] = struct{}{}
+			if p.Findable {
+				u.Findable++
+			}
+			u.Setback = max(u.Setback, p.Error)
+		}
+	}
+	u.Keys = len(s.pending)
+	return u, nil
+}
+
+func keyOf(sum folder.Sum) lanternway.Key { return lanternway.KeyFromSHA256(sum) }

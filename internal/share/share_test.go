@@ -1,0 +1,193 @@
+package share
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/folder"
+	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
+)
+
+// A fakeNode saves at once whatever it publishes.
+type fakeNode struct {
+	sync.Mutex
+	files    map[lanternway.Key]api.SharedFile
+	first    []lanternway.Key
+	pointer  string
+	standing egress.Standing
+}
+
+func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.Lock()
+	defer n.Unlock()
+	var body struct {
+		api.ShareChange
+		Keys  api.Keys
+		Value string
+	}
+	json.NewDecoder(r.Body).Decode(&body)
+	var reply any
+	switch r.Method + " " + r.URL.Path {
+	case "POST /v1/shares/id":
+		for _, f := range body.Files {
+			n.files[f.Key] = f
+		}
+		if body.First != (lanternway.Key{}) {
+			n.first = append(n.first, body.First)
+		}
+		for _, key := range body.Remove {
+			delete(n.files, key)
+		}
+		reply = api.Shared{TTLSeconds: 86400, Program: &egress.Program{Standing: n.standing}}
+	case "GET /v1/shares/id":
+		var listing api.SharedFiles
+		for _, f := range n.files {
+			listing.Files = append(listing.Files, f)
+		}
+		reply = listing
+	case "PUT /v1/pointers/films":
+		n.pointer = body.Value
+		reply = map[string]string{"signed": "AQ=="}
+	default:
+		progress := api.Progress{Publications: []api.Publication{}}
+		for _, key := range body.Keys {
+			if _, has := n.files[key]; has && n.standing == egress.Published {
+				progress.Publications = append(progress.Publications, api.Publication{Key: key, Saved: true})
+			}
+		}
+		reply = progress
+	}
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(reply)
+}
+
+func (n *fakeNode) with(f func()) {
+	n.Lock()
+	defer n.Unlock()
+	f()
+}
+
+// newShare returns one of a folder with a file and any others, and with a catalogue unless label is empty.
+func newShare(t *testing.T, label string, others ...string) (*Share, *fakeNode) {
+	t.Parallel()
+	node := &fakeNode{files: map[lanternway.Key]api.SharedFile{}, standing: egress.Published}
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	dir, own, warn := t.TempDir(), t.TempDir(), func(err error) { t.Log(err) }
+	for _, name := range append(others, "file") {
+		os.WriteFile(filepath.Join(dir, name), []byte(name), 0o600)
+	}
+	f, err := folder.Open(folder.Config{Path: dir, Index: filepath.Join(own, "index"), Warn: warn})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { f.Close() })
+	until(t, "the files are hashed", func() bool { return len(f.Sums()) == 1+len(others) && !f.Progress().Busy() })
+	base, _ := ParseBase("https://example.org/")
+	cfg := Config{Node: api.NewClient(server.URL), Folder: f, ID: "id", Place: base, Warn: warn}
+	cfg.Catalog, err = OpenCatalog(t.Context(), cfg, label, own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(cfg), node
+}
+
+func until(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > listPeriod/2 {
+			t.Fatal("it is still not so that", what)
+		}
+	}
+}
+
+func isInStep(t *testing.T, s *Share) bool {
+	t.Helper()
+	inStep, err := s.Step(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return inStep
+}
+
+func TestANodeOnAnEmptyDiskIsGivenThePointerAgain(t *testing.T) {
+	s, node := newShare(t, "films")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	var before string
+	node.with(func() {
+		before, node.pointer = node.pointer, ""
+		clear(node.files)
+	})
+	s.Relist()
+	until(t, "all is in step again", func() bool { return isInStep(t, s) })
+	node.with(func() {
+		if before == "" || node.pointer != before || len(node.files) != 2 {
+			t.Errorf("it has %d files and the pointer %q, want 2 and %q", len(node.files), node.pointer, before)
+		}
+	})
+}
+
+func TestOnlyTheCatalogueIsToGoFirst(t *testing.T) {
+	s, node := newShare(t, "films", "another")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() {
+		if len(node.first) != 1 || node.first[0].String() != node.pointer {
+			t.Errorf("%v are to go first, and the catalogue is %s", node.first, node.pointer)
+		}
+	})
+}
+
+func TestAFileThatTheNodeHasLostIsNotSaved(t *testing.T) {
+	s, node := newShare(t, "")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() { clear(node.files) })
+	if left, err := s.Unsaved(t.Context()); err != nil || left.Keys != 1 {
+		t.Errorf("%+v is left: %v", left, err)
+	}
+}
+
+func TestAShareIsNotInStepUntilTheRuleForVPNsHasAVerdict(t *testing.T) {
+	s, node := newShare(t, "")
+	node.with(func() { node.standing = egress.Checking })
+	if isInStep(t, s) {
+		t.Error("it is in step, and nothing is published")
+	}
+	node.with(func() { node.standing = egress.Published })
+	until(t, "it learns of the verdict before its next listing", func() bool { return isInStep(t, s) })
+}
+
+func TestACatalogueDoesNotListAFileThatIsLeftOut(t *testing.T) {
+	s, _ := newShare(t, "films", strings.Repeat("long", 62))
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	list, _ := os.ReadFile(filepath.Join(s.Folder.Path, s.Catalog.name()))
+	if s.Totals().Refused != 1 || !strings.HasSuffix(string(list), "  file\n") || strings.Contains(string(list), "long") {
+		t.Errorf("with %+v the catalogue is %q", s.Totals(), list)
+	}
+}
+
+func TestAFileThatIsDeletedWhileTheNodeLosesItsStoreIsWithdrawn(t *testing.T) {
+	s, node := newShare(t, "", "deleted")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() { clear(node.files) })
+	os.Remove(filepath.Join(s.Folder.Path, "deleted"))
+	f, err := folder.Open(folder.Config{Path: s.Folder.Path, Index: filepath.Join(t.TempDir(), "index"), Warn: s.Warn})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	s.Folder = f // This one has scanned since.
+	s.Relist()
+	until(t, "the node is told of both files", func() bool { return isInStep(t, s) && s.Totals().Removed == 1 })
+	if got := s.Totals().Published; got != 1 {
+		t.Errorf("%d are published", got)
+	}
+}
