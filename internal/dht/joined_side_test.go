@@ -1,0 +1,26 @@
+//go:build !race
+
+package dht
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/knownbug"
+)
+
+// The readers list only seven of the eight signers, and take seven for too few to have saved a record.
+func TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	near, far := w.nodes[:5:5], w.nodes[5:12:12]
+	w.tap = func(from *node, d Datagram) bool {
+		return slices.Contains(near, from) == slices.Contains(near, w.at(d.To))
+	}
+	w.add().startWith(far[0].contact)
+	w.run(3 * time.Minute)
+	far[1].save(provide(0))
+	knownbug.Shows(t, "joined-side", errors.Is(near[1].find(content(0)).Err, ErrNotFound), "a saved key is not found")
+}

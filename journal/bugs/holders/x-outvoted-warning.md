@@ -1,0 +1,25 @@
+# Two members who do not know who is missing outvote the one who does
+
+This is the open bug `outvoted-warning`.
+
+**Found by** a model that tested the core, while it tried to break [the fix for newcomers](x-newcomers-forget-their-doubt.md).
+
+**How it shows.** Eight members save a new key and an update in the evening. In the morning the founder is on, and knows that they are missing. Two more members come on, who do not know that.
+Those two say "not found" for the new key, and all three give the version before the update as settled. Nobody lies.
+
+| The two | Real runs that showed it | Control, which passes |
+|---|---|---|
+| Have been off since before the eight joined | 6 of 6 | They have met the eight |
+| Come back at the same time with only their identities | 4 of 4 with round trips of 60 ms, and 1 of 3 without | They keep their disks |
+
+**Cause.** `tally.inherited` takes the doubt of most of those who were heard, and a member that knows nothing counts as a vote against it. Only one that has never served or forgotten anything is left out.
+Also, `noteReport` drops the warning of a member that is catching up, unless the listener is new. A founder that was alone catches up again when the first member comes, so that member can end its absence unwarned.
+Either way one member ends without a doubt, and its word then settles records for all.
+
+**Also seen, only in simulation.** Random joins, restarts and pauses on such a morning gave a wrong answer in 9 of 60 runs with the fix for newcomers in place. Three were traced.
+In two, newcomers who repeated the warning came to be over three quarters of those heard, and `4*n > t.heard` then takes the one member who has counted for a liar.
+In the third a newcomer was lost, since it had caught up before it listed the founder, and was one of the key's two replicas.
+
+**Not tried.** A member could say that it cannot know who is missing, and so be left out of the vote. The liars' warnings would then weigh more after most members have lost their disks, which needs measuring.
+
+**Tests.** `TestTwoMembersWhoNeverMetTheEveningsMembersDoNotOutvoteAWarning` and `TestTwoMembersWhoComeBackOnEmptyDisksDoNotOutvoteAWarning` are expected to fail. The script is `absences/warned`, with `--story=travellers` or `--story=emptied`.
