@@ -25,6 +25,8 @@ type savedAbsence struct {
 	Served   time.Time `json:"served,omitzero"`
 	Forgot   bool      `json:"forgot,omitzero"`
 	ForgotBy time.Time `json:"forgot_by,omitzero"`
+
+	Inheritance inheritance `json:"inheritance,omitzero"`
 }
 
 // savedOwing has the sources that were owing. One may be silent at the next start, and a liar would then pass for it.
@@ -45,7 +47,9 @@ func jsonEntry(key string, value any) disk.Entry {
 
 func (r *Repairer) absenceEntry() disk.Entry {
 	a := &r.absence
-	return jsonEntry(absenceKey, savedAbsence{a.whole.UTC(), a.since.UTC(), a.served.UTC(), a.forgot, a.forgotBy.UTC()})
+	return jsonEntry(absenceKey, savedAbsence{
+		a.whole.UTC(), a.since.UTC(), a.served.UTC(), a.forgot, a.forgotBy.UTC(), a.inheritance,
+	})
 }
 
 func (r *Repairer) lapsedEntry() disk.Entry {
@@ -91,6 +95,8 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 	} else {
 		times = r.migrateAbsence(saved)
 	}
+	r.absence.inheritance = times.Inheritance
+	r.absence.lapsed = r.inheritedBefore()
 	// A clock that has been set back shows nothing of how long the peer was off.
 	if times.Served.After(r.env.Now()) {
 		times = savedAbsence{}

@@ -233,6 +233,9 @@ func (r *Repairer) tallyAt(c census, point keyspace.Point, broadly bool) tally {
 	// After a long absence it takes a credible testimony to say "not found" in any case.
 	t.trusted = r.trusts(trustSettled) || (!t.short && 2*trustSettled > len(r.Bootstrap()))
 	t.sure = r.testimonyOf(t.sure.members, trustSure)
+	if !r.catchUp.done || t.heard == 0 {
+		t.before = r.inheritedBefore()
+	}
 	return t
 }
 
