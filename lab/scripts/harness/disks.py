@@ -96,6 +96,7 @@ class Disk(Folder):
         ballast = self.mounted + "/ballast"
         if not on:
             os.remove(ballast)
+            self.sync()  # A loss of power would otherwise bring it back.
             return
         with open(ballast, "wb") as f:
             at, step = 0, 1 << 24
