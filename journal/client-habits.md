@@ -16,8 +16,8 @@ the question was how to make it speak.
 | The connection is closed | After 16 s |
 | **Failure, with an interval of 1 s** | Found again after about 17 s |
 
-The last was chosen, since it shows the user a reason. A paused torrent would show the failure as a tracker that does not work, so the node first shakes hands
-with the client, and fails the stop only if the torrent is running. A resume between that handshake and the answer is still missed.
+The last was chosen, since it shows the user a reason. A paused torrent shows the failure as a tracker that does not work. To spare it that, the node at first shook hands
+with the client, and failed the stop only if the torrent was running. That [lost resumed torrents](bugs/leases/bt1-resume-during-a-stop.md) in three ways, so every stop of libtorrent's now fails.
 
 ## rtorrent and a seeder who comes later
 
