@@ -24,16 +24,33 @@ func ParseAddress(s string) (multiaddr.Multiaddr, error) {
 	if len(s) > maxWord {
 		return nil, invalid(errors.New("an address is too long: it may have 255 bytes in a record"))
 	}
-	s = usertext.Clean(s)
+	s = cleanAddress(s)
 	if scheme, _, _ := strings.Cut(s, "://"); defaultPorts[strings.ToLower(scheme)] != "" {
 		a, err := addressOfURL(s)
 		return a, invalid(err)
 	}
-	a, err := multiaddr.NewMultiaddr(s)
+	// By multiaddr's specification a + in a path is itself, but the library reads it as a space.
+	escapePlus := strings.NewReplacer("+", "%2B").Replace
+	a, err := multiaddr.NewMultiaddr(httpPath().ReplaceAllStringFunc(s, escapePlus))
 	if err != nil {
 		return nil, invalid(fmt.Errorf("%.80q is not a multiaddr like /ip4/192.0.2.7/tcp/6881, or an https:// URL", s))
 	}
 	return a, nil
+}
+
+var httpPath = lazy.Regexp(`/http-path/[^/]*`)
+
+// beforePath matches an address up to the path on its web server.
+var beforePath = lazy.Regexp(`^[^/]*//[^/]*/|^.*/http-path/`)
+
+// cleanAddress undoes what pasting does to an address. Its path names a file, and a name may be spelled with invisible
+// characters, as Persian words and many emoji are.
+func cleanAddress(s string) string {
+	s = usertext.Unwrap(s)
+	if server := beforePath().FindString(s); server != "" {
+		return usertext.Clean(server) + usertext.WithoutBreakHints(s[len(server):])
+	}
+	return usertext.Clean(s)
 }
 
 // addressOfURL does not quote text in its errors, since a URL may have a secret in it.

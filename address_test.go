@@ -67,3 +67,16 @@ func TestAStrangersAddressIsNoURLOfAnotherHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathIsSavedAsItWasGiven(t *testing.T) {
+	for text, want := range map[string]string{
+		"https://example.org/a\u200cb\u200dc\u200f.pdf":            "https://example.org/a%E2%80%8Cb%E2%80%8Dc%E2%80%8F.pdf",
+		"\u200e<https://exam\u200dple.org/lo\u00adng\u200bname>":   "https://example.org/longname",
+		"/dns/example.org/tcp/443/tls/http/http-path/c++.pdf":      "https://example.org/c++.pdf",
+		"/dns/exam\u200cple.org/tcp/80/http/http-path/a\u200c%20b": "http://example.org/a%E2%80%8C%20b",
+	} {
+		if a, err := ParseAddress(text); err != nil || URLOf(a) != want {
+			t.Errorf("%q is %v (%v)", text, a, err)
+		}
+	}
+}

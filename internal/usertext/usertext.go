@@ -77,6 +77,11 @@ func Clean(s string) string {
 	}, s))
 }
 
+var breakHints = strings.NewReplacer("\u00ad", "", "\u200b", "", "\u2060", "", "\ufeff", "")
+
+// WithoutBreakHints takes out only those invisible characters that say where a line may break, and spell nothing.
+func WithoutBreakHints(s string) string { return breakHints.Replace(s) }
+
 // TrimPunctuation takes off one mark that ends a sentence or a clause. It leaves "...", where text is missing.
 func TrimPunctuation(s string) string {
 	last, size := utf8.DecodeLastRuneInString(s)
