@@ -105,6 +105,10 @@ func (h *handlers) lookUpAll(w http.ResponseWriter, r *http.Request) error {
 		sendLine(w, line, h.node.Now)
 		_ = out.Flush()
 	}
+	if done < len(list) {
+		// A caller that has closed only its own half of the connection is still reading, and must not see a proper end.
+		panic(http.ErrAbortHandler)
+	}
 	return nil
 }
 

@@ -272,9 +272,18 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if handle == nil {
 		w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(m)), ", "))
 		fail(w, r, errMethod)
+	} else if isConditionalWrite(r) {
+		fail(w, r, invalid("this API has no conditional writes, so nothing was changed; leave out the If- header"))
 	} else if err := handle(w, r); err != nil {
 		fail(w, r, err)
 	}
+}
+
+// isConditionalWrite reports whether r may be carried out only under a precondition (RFC 9110, section 13).
+func isConditionalWrite(r *http.Request) bool {
+	has := func(name string) bool { return r.Header.Get(name) != "" }
+	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
+	return !isRead && slices.ContainsFunc([]string{"If-Match", "If-None-Match", "If-Unmodified-Since"}, has)
 }
 
 func describe(w http.ResponseWriter, _ *http.Request) error {
