@@ -66,6 +66,9 @@ const namesPerWrite = 1000
 
 func (n *Node) writeNames(file *files.Names, names map[string]string) error {
 	err := file.Trim(n.Summary().Published, func(text string) (needed bool) {
+		if _, isNew := n.justNamed.Get(text); isNew {
+			return true
+		}
 		key, _ := ParseKey(text)
 		n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 			o, owned := p.Owns(record.ProvidersOf(key.Multihash()))
@@ -73,6 +76,9 @@ func (n *Node) writeNames(file *files.Names, names map[string]string) error {
 		})
 		return needed
 	})
+	for text := range names {
+		n.justNamed.Put(text, struct{}{})
+	}
 	if err := errors.Join(err, addNames(file, names)); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}

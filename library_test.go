@@ -100,3 +100,21 @@ func TestNamesThatWaitForAnotherCallAreWritten(t *testing.T) {
 	time.AfterFunc(1500*time.Millisecond, func() { <-n.naming })
 	check(t, n.SetNames(map[Key]string{keyNamed(0): "film"}))
 }
+
+func TestANameOutlastsATrimThatComesBeforeItsOffer(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Network: NewDevnet()})
+	for round := range 60 { // That is enough for a trim.
+		names := map[Key]string{}
+		for i := range 100 {
+			names[keyNamed(round, i)] = "never provided"
+		}
+		check(t, n.SetNames(names))
+		if round > 0 && n.Name(keyNamed(round-1, 0)) == "" {
+			t.Fatalf("a name is forgotten in round %d, one call after it was given", round)
+		}
+	}
+	if n.Name(keyNamed(0, 0)) != "" {
+		t.Error("the names have not been trimmed")
+	}
+}
