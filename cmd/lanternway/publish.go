@@ -24,7 +24,7 @@ const (
 	atOnce = 16
 	// shortList is the longest that is published key by key, with receipts.
 	shortList = 100
-	// readAhead is how much of a list is read before any of it is handed over.
+	// readAhead is the most of a list that is read before any of it is handed over.
 	readAhead = 100_000
 )
 

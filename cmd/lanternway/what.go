@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/folder"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/filekey"
 	"github.com/lanternway/lanternway/internal/keylist"
@@ -68,7 +70,7 @@ func (it item) hashed() item {
 	}
 	defer f.Close()
 	if info, err := f.Stat(); err != nil || info.Mode().IsRegular() {
-		it.key, it.err = lanternway.KeyOf(f)
+		it.key, it.err = keyOfOneVersion(f)
 		return it
 	}
 	// A pipe can be read only once, and its other end may be slow, so itemsAt has left it alone.
@@ -82,6 +84,24 @@ func (it item) hashed() item {
 		it.key = m.Keys[0]
 	}
 	return it
+}
+
+// keyOfOneVersion hashes a regular file, and fails if that changes meanwhile. A mix of two versions is nobody's file.
+func keyOfOneVersion(f fs.File) (lanternway.Key, error) {
+	before, err := f.Stat()
+	if err != nil {
+		return lanternway.Key{}, err
+	}
+	key, readErr := lanternway.KeyOf(f)
+	after, err := f.Stat()
+	if err := cmp.Or(readErr, err); err != nil {
+		return lanternway.Key{}, err
+	}
+	if !folder.IsSameVersion(before, after) {
+		err := fmt.Errorf("%s has changed while it was being read", printable(before.Name()))
+		return lanternway.Key{}, hintedError{err, "try again once nothing writes to it"}
+	}
+	return key, nil
 }
 
 // asInfoHash returns the key of the torrent whose version 2 info hash is it, if the user has typed 64 hex digits.
@@ -143,24 +163,47 @@ func (p *passedOver) tell(why string) {
 	}
 }
 
-// oneForEachKey gives each key of a hybrid torrent an item of its own, and yields about so many at a time.
+// oneForEachKey gives each key of a hybrid torrent an item of its own, and yields about so many at a time. Once the
+// list is known to be a long one, no item waits longer than handOverPeriod for the rest, which may take hours to come.
 func oneForEachKey(items iter.Seq[item], size int) iter.Seq[[]item] {
 	return func(yield func([]item) bool) {
-		var part []item
-		for it := range items {
-			for _, key := range it.keys() {
-				it.key, it.others = key, nil
-				part = append(part, it)
+		read, done := make(chan item, shortList), make(chan struct{})
+		defer close(done)
+		go func() {
+			defer close(read)
+			for it := range items {
+				select {
+				case read <- it:
+				case <-done:
+					return
+				}
 			}
-			if len(part) < size {
-				continue
+		}()
+		var part []item
+		for passed, ticks := 0, time.Tick(handOverPeriod); ; {
+			select {
+			case it, more := <-read:
+				if !more {
+					yield(part)
+					return
+				}
+				for _, key := range it.keys() {
+					it.key, it.others = key, nil
+					part = append(part, it)
+				}
+				if len(part) < size {
+					continue
+				}
+			case <-ticks:
+				if len(part) == 0 || passed+len(part) <= shortList {
+					continue
+				}
 			}
 			if !yield(part) {
 				return
 			}
-			part = nil
+			passed, part = passed+len(part), nil
 		}
-		yield(part)
 	}
 }
 

@@ -32,6 +32,11 @@ func stampOf(info fs.FileInfo, path string, lastingInodes bool) stamp {
 	return s
 }
 
+// IsSameVersion reports whether an open file has gone unchanged between two looks at it.
+func IsSameVersion(before, after fs.FileInfo) bool {
+	return stampOf(before, "", true) == stampOf(after, "", true)
+}
+
 const (
 	// quietTime is how long a file must have gone unwritten before it is read. It also covers the 2 s of FAT's clock.
 	quietTime = 2100 * time.Millisecond
