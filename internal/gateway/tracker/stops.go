@@ -1,7 +1,10 @@
 package tracker
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -47,6 +50,28 @@ func (s *stops) note(a announce) uint64 {
 		s.places.Put(whose, last)
 	}
 	return last
+}
+
+// takeStop ends a's lease, unless its client goes on with the torrent. It fails if the end is not on disk in time.
+//
+// A stop that still waits for its check does not fail. Transmission would repeat it for minutes, and hold back the
+// start of a torrent that has been resumed. That start has a later place, and so stands whatever the check finds.
+func (t *Tracker) takeStop(request timed, a announce) error {
+	var isBelieved atomic.Bool
+	stop := beginChange(request, func(ctx context.Context) (time.Duration, error) {
+		if t.disprovesStop(ctx, a) {
+			return 0, nil
+		}
+		isBelieved.Store(true)
+		t.unproven.take(a, nil)
+		t.stop(a, t.stops.note(a))
+		t.Refusals.Note(nil, a.key())
+		return 0, t.leases.Sync(ctx)
+	})
+	if _, err := stop.await(request, answerBy); isBelieved.Load() {
+		return err
+	}
+	return nil
 }
 
 // heedLaterStop ends the lease that a has just taken, if a stop has overtaken it.
