@@ -31,6 +31,15 @@ SIMULATED = $(shell go list ./internal/dht/... ./lab/attack ./lab/check ./lab/pl
 ON_DISK = $(shell go list ./internal/driver ./internal/folder ./internal/host/... ./lab/powercut)
 IN_MEMORY = $(shell findmnt -bno AVAIL,OPTIONS /dev/shm 2>/dev/null | awk '$$1 > 16e9 && !/noexec/ { print "TMPDIR=/dev/shm"; exit }')
 
+# These wait for minutes, so they start first.
+LONGEST = $(shell go list ./interop ./internal/gateway/web)
+
+REAL_CORES := $(shell .ci/cores real)
+ON_REAL_CORES = $(if $(REAL_CORES),taskset -c $(REAL_CORES))
+# Those tests mostly wait, so fewer cores are no reason to run fewer at once.
+AT_ONCE = $(if $(REAL_CORES),-parallel $(shell nproc))
+ON_OTHER_CORES = $(if $(REAL_CORES),taskset -c $(shell .ci/cores simulated))
+
 # We release for 32-bit machines, where an int cannot hold a duration. These packages are tested as such a build too.
 CORE = ./internal/dht/... ./internal/wire ./internal/record ./internal/keyspace ./internal/timer
 
@@ -47,36 +56,39 @@ PINS ?= 20000
 SCENARIOS ?= $(filter-out world tracker-load gauntlet breakdown-50k library-500k density peak-faults,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test test-real test-simulated test-32-bit js js-build test-seeds api-types release platforms screenshots soak scenarios crowds zones mutants audit history scripts libraries bench bench-busy bench-calls bench-cold bench-tracker surge peak floods full-store million memory nat-matrix peers lint fmt fuzz packages script-packages help
+.PHONY: build compile test test-real test-simulated test-32-bit js js-build test-seeds api-types release platforms screenshots soak scenarios crowds zones mutants audit history scripts libraries bench bench-busy bench-calls bench-cold bench-tracker surge peak floods full-store million memory nat-matrix peers lint fmt fuzz packages script-packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: export LANTERNWAY_TEST_SEED := $(TEST_SEED)
-test: packages lint js $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector; SEED changes their seeds
-	@# With an empty build cache, compiling would compete with the first tests for the cores and the disk.
-	go list -race -test -export ./... >/dev/null && go list -test -export $(UNRACED) >/dev/null
-	GOARCH=386 go list -test -export $(CORE) >/dev/null && sync
-	@$(MAKE) --no-print-directory --keep-going --jobs 2 test-32-bit test-real test-simulated
+test: packages lint compile js $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector; SEED changes their seeds
+	@$(MAKE) --no-print-directory --keep-going --jobs $(if $(REAL_CORES),3,2) test-32-bit test-real test-simulated
 
-# Tests on real sockets and disks mostly wait, and fail if they are starved for seconds. So few of their packages
-# run at once, and the simulations, which fill every core, come after them.
+# What does not compile fails at once. And with an empty build cache, compiling would compete with the first tests.
+compile:
+	go list -race -test -export ./... >/dev/null && go list -test -export $(UNRACED) >/dev/null
+	GOARCH=386 go list -test -export $(CORE) >/dev/null
+	GOOS=windows go list -export ./cmd/lanternway >/dev/null && sync
+
+# Tests on real sockets and disks mostly wait, and fail if they are starved for seconds. So few of their packages run at
+# once. The simulations fill every core that they get, so they have cores of their own, or on a small machine come last.
 test-real:
-	go test -race -timeout 30m $(ON_DISK)
-	$(IN_MEMORY) go test -race -timeout 30m -p 4 $(filter-out $(SIMULATED) $(ON_DISK),$(shell go list ./...))
-	$(IN_MEMORY) go test -timeout 30m $(filter-out $(SIMULATED),$(shell go list $(UNRACED)))
-	go test -C lab/peers ./report
-	go test -C libp2prouter -race ./...
-	packaging/test
+	$(ON_REAL_CORES) go test -race -timeout 30m $(ON_DISK)
+	$(IN_MEMORY) $(ON_REAL_CORES) go test -race -timeout 30m -p 4 $(AT_ONCE) $(LONGEST) $(filter-out $(LONGEST) $(SIMULATED) $(ON_DISK),$(shell go list ./...))
+	$(IN_MEMORY) $(ON_REAL_CORES) go test -timeout 30m $(AT_ONCE) $(filter-out $(SIMULATED),$(shell go list $(UNRACED)))
+	$(ON_REAL_CORES) go test -C lab/peers ./report
+	$(ON_REAL_CORES) go test -C libp2prouter -race ./...
+	$(ON_REAL_CORES) packaging/test
 
 test-simulated:
-	nice -n 19 go test -timeout 1h $(filter $(SIMULATED),$(shell go list $(UNRACED)))
-	nice -n 19 go test -race -timeout 1h -p 12 $(SIMULATED)
+	$(ON_OTHER_CORES) nice -n 19 go test -timeout 1h $(filter $(SIMULATED),$(shell go list $(UNRACED)))
+	$(ON_OTHER_CORES) nice -n 19 go test -race -timeout 1h -p 12 $(SIMULATED)
 
 # Dozens of simulated networks at once, with their garbage, do not fit into 32 bits of address space.
 # With fewer this step is the longest, so it runs beside the other two.
 test-32-bit:
-	GOARCH=386 GOMEMLIMIT=2500MiB GOMAXPROCS=14 nice -n 14 go test -timeout 1h -p 1 $(CORE)
+	GOARCH=386 GOMEMLIMIT=2500MiB GOMAXPROCS=14 $(ON_OTHER_CORES) nice -n 14 go test -timeout 1h -p 2 $(CORE)
 
 js: js/node_modules/.installed ## lint and type-check the JavaScript package, and test it as installed from out/js/lanternway-*.tgz
 	@.ci/install chromium:chromium
