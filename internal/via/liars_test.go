@@ -429,3 +429,24 @@ func TestAnEmptyFirstPageIsNoAnswerWhileTheNextFails(t *testing.T) {
 		}
 	})
 }
+
+func TestNoWalkEndsWithoutAnOwnerWhoseUpdateTheGatewayLacks(t *testing.T) {
+	withEachReader(t, func(t *testing.T, read reader) {
+		for _, size := range []int{2, 50} {
+			var before []record.Record
+			for _, o := range owners()[:size] {
+				before = append(before, o.Sign(publictest.Offer(key, time.Now().Add(-time.Minute), 1)))
+			}
+			update, dir := owners()[0].Sign(publictest.Offer(key, time.Now(), 2)), t.TempDir()
+			read(t, request{Dir: dir, Gateways: serve(t, gatewayOf(update))})
+			got := read(t, request{Dir: dir, Gateways: serve(t, gatewayOf(before...)), Limit: 20})
+			if got.Status != "unconfirmed" || len(got.Records) == 0 {
+				t.Errorf("%d of %d owners are %s", len(got.Records), size, got.Status)
+			}
+			got = read(t, request{Dir: dir, Gateways: serve(t, gatewayOf(append(before[1:], update)...)), Limit: 20})
+			if got.Status != "settled" || len(got.versions(t)) != size {
+				t.Errorf("once it has caught up, %d of %d owners are %s", len(got.Records), size, got.Status)
+			}
+		}
+	})
+}

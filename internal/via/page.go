@@ -97,7 +97,7 @@ func (h *hearing) choose() (owners []record.Tag, next query.Cursor) {
 	}
 	if isFirst {
 		if more || len(owners) > h.limit {
-			next = query.Cursor{Salt: rand.Uint32(), After: 1}
+			next = fromLowestRank()
 		}
 		return owners[:min(len(owners), h.limit)], next
 	}
@@ -110,6 +110,8 @@ func (h *hearing) choose() (owners []record.Tag, next query.Cursor) {
 	}
 	return owners, next
 }
+
+func fromLowestRank() query.Cursor { return query.Cursor{Salt: rand.Uint32(), After: 1} }
 
 // openQuestions asks each gateway about the live owners that it has not listed. It may know of a withdrawal.
 // An ended version on its page does not count, since a lookup settles only those that it lists.
@@ -151,15 +153,23 @@ func (h *hearing) conclude(ctx context.Context, owners []record.Tag, next query.
 	shown = slices.DeleteFunc(shown, func(r record.Record) bool {
 		return !slices.ContainsFunc(live, func(asked record.Record) bool { return asked.Owner() == r.Owner() })
 	})
+	// An owner whose record we cannot take may well be there. So no cursor may end or pass over it: a first page gets
+	// one that begins at the lowest rank, and a later page is not settled.
+	lacksOwner, hasMore, lack := len(shown) < len(live), len(shown) > 0 || next.After != 0, query.ErrTimedOut
+	if h.question.After > 0 {
+		lack = query.ErrUnsure // Paging does not ask again, so that one owner cannot hold up the others' answer.
+	}
 	switch reason, err := h.doubt(); {
 	case err != nil:
 		a.Err, a.Reason, a.Unconfirmed = err, reason, shown
-	case len(shown) > 0 || next.After != 0:
-		a.Records, a.Next = shown, next
+	case lacksOwner && hasMore && h.question.After == 0:
+		a.Records, a.Next = shown, fromLowestRank()
 	case slices.ContainsFunc(live, isAhead):
-		a.Err, a.Reason = query.ErrTimedOut, lookup.WrongClock
-	case len(live) > 0:
-		a.Err, a.Reason = query.ErrTimedOut, lookup.NewerVersion
+		a.Err, a.Reason, a.Unconfirmed = lack, lookup.WrongClock, shown
+	case lacksOwner:
+		a.Err, a.Reason, a.Unconfirmed = lack, lookup.NewerVersion, shown
+	case hasMore:
+		a.Records, a.Next = shown, next
 	case slices.ContainsFunc(h.pages, h.listsLapsed):
 		a.Err, a.Reason = query.ErrTimedOut, lookup.JustExpired
 	default:

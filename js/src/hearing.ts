@@ -129,8 +129,15 @@ export class Hearing {
     const accepted = await accept(this.setting.marks, this.setting.verifier.network, takeable);
     const versions = accepted.filter((v) => live.includes(v));
     const doubt = this.#doubt();
-    if (doubt || versions.length > 0 || after !== undefined) {
+    // An owner whose record we cannot take may well be there. So no cursor may end or pass over it: a first page gets
+    // one that begins at the lowest rank, and a later page is not settled.
+    const lacksOwner = versions.length < live.length;
+    const hasMore = versions.length > 0 || after !== undefined;
+    if (doubt || (hasMore && !lacksOwner)) {
       return { versions, after, doubt };
+    }
+    if (hasMore && this.question.after === 0n) {
+      return { versions, after: 1n };
     }
     if (live.length === 0) {
       // A record that a gateway has called live, and that has only just expired by our clock, may have been renewed.
