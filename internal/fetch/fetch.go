@@ -6,6 +6,7 @@ package fetch
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,8 @@ const (
 	sampleTime = 1500 * time.Millisecond
 	// A provider is dropped if it sends under leastBytes in a stallTime.
 	stallTime, leastBytes = 20 * time.Second, 10 << 10
-	// maxTurns is how often one provider may write, so that none can keep a download going for ever.
-	maxTurns = 8
+	// maxBreaks is how often one provider may break off, so that none can keep a download going for ever.
+	maxBreaks = 8
 )
 
 var (
@@ -77,9 +78,9 @@ type Result struct {
 type candidate struct {
 	Source
 	// rate is in bytes a second, and size is what it says the file has. Both are 0 until it has been measured.
-	rate  float64
-	size  int64
-	turns int
+	rate   float64
+	size   int64
+	breaks int
 	// fromStart says that it cannot go on with the part, and starts afresh.
 	fromStart bool
 }
@@ -224,8 +225,10 @@ func (d *download) answered(c *candidate, a *answer, err error, asked int64) {
 	}
 	c.size = a.size
 	c.fromStart = c.fromStart || a.from != asked
+	// One that would erase the part is sampled first, in case all that it has is a page about a dead link.
+	wouldErase := a.from == 0 && d.part.length.Load() > 0
 	switch {
-	case d.writing != nil:
+	case d.writing != nil, wouldErase && c.rate == 0:
 		d.sample(c, a)
 	case a.from == 0 || a.from == d.offsetFor(c):
 		d.write(c, a)
@@ -239,16 +242,23 @@ func (d *download) drop(c *candidate, why error) {
 	d.result.Failures = append(d.result.Failures, Failure{c.URL, why})
 }
 
+// sample measures a candidate, or drops it if all of its file comes in that time and is wrong.
 func (d *download) sample(c *candidate, a *answer) {
 	d.sampling++
 	d.help(func() func() {
 		defer a.close()
 		began := time.Now()
 		time.AfterFunc(sampleTime, func() { a.cancel(nil) })
-		n, _ := io.Copy(io.Discard, a) // A failure shows in the rate.
+		hash := sha256.New()
+		n, err := io.Copy(hash, a) // A failure shows in the rate.
+		isCorrupt := err == nil && a.from == 0 && Sum(hash.Sum(nil)) != d.Sum
 		rate := float64(n+1) / max(time.Since(began), time.Millisecond).Seconds()
 		return func() {
 			d.sampling--
+			if isCorrupt {
+				d.drop(c, ErrCorrupt)
+				return
+			}
 			c.rate = rate
 			d.spare = append(d.spare, c)
 		}
@@ -267,7 +277,6 @@ func (d *download) write(c *candidate, a *answer) {
 	if !slices.Contains(d.writers, c) {
 		d.writers = append(d.writers, c)
 	}
-	c.turns++
 	now := time.Now()
 	d.writing = &turn{candidate: c, answer: a, began: now, lengths: []int64{a.from}, stalling: now, stalledAt: a.from}
 	d.help(func() func() {
@@ -305,11 +314,10 @@ func (d *download) wrote(c *candidate, a *answer, err error) {
 	case errors.Is(err, ErrEndless):
 		d.clear()
 		d.drop(c, err)
-	case c.turns >= maxTurns:
-		d.drop(c, err)
 	case errors.Is(err, errOutpaced):
-		d.spare = append(d.spare, c)
-	case advanced && !errors.Is(err, errStalled):
+		d.spare = append(d.spare, c) // That is never held against it, since the quicker one may have lied.
+	case advanced && !errors.Is(err, errStalled) && c.breaks+1 < maxBreaks:
+		c.breaks++
 		d.untried = append(d.untried, c) // Its connection has broken, and another may last.
 	default:
 		d.drop(c, fmt.Errorf("it broke off: %w", err))

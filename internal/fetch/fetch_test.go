@@ -403,3 +403,35 @@ func TestADownloadThroughAProxyGoesNeitherAroundItNorInward(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageAboutADeadLinkDoesNotEraseThePart(t *testing.T) {
+	s := newScene(t)
+	s.from(givingHalf(content, false))
+	result, err := s.from(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>This domain is for sale") })
+	if !errors.Is(err, ErrNoneDelivered) || result.Size != int64(len(content)/2) {
+		t.Errorf("it ended with %v, and has kept %d bytes", err, result.Size)
+	}
+}
+
+func TestAProviderIsNotDroppedHoweverOftenItIsOutpaced(t *testing.T) {
+	s := newScene(t)
+	p, err := openPart(t.Context(), s.Target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.abandon()
+	d := &download{Client: s.Client, Target: s.Target, ctx: t.Context(), part: p, reports: make(chan func())}
+	c := &candidate{Source: serve(t, givingHalf(content, true))}
+	for range 20 {
+		a, err := d.request(t.Context(), c.Source, 0, p.room())
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.write(c, a)
+		a.cancel(errOutpaced)
+		(<-d.reports)()
+	}
+	if len(d.result.Failures) > 0 {
+		t.Errorf("it is dropped: %v", d.result.Failures[0])
+	}
+}
