@@ -255,3 +255,22 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+// The server ends a request's context when its visitor closes only the half of the connection that it sends on.
+func TestAListThatIsCutShortHasNoProperEnd(t *testing.T) {
+	server := httptest.NewServer(New(&publictest.Node{Before: func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}}, Policy{}))
+	defer server.Close()
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST /v1/lookups HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(listOf(3)), listOf(3))
+	conn.(*net.TCPConn).CloseWrite()
+	if answer, _ := io.ReadAll(conn); len(answer) > 0 {
+		t.Errorf("no key was looked up, and it answers %q", answer)
+	}
+}

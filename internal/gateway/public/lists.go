@@ -46,7 +46,7 @@ func (g *Gateway) lookUpAll(w http.ResponseWriter, r *http.Request, v *visit) er
 	}
 	var writing sync.Mutex
 	var lookups sync.WaitGroup
-	defer lookups.Wait()
+	written := 0
 	for i, in := range list {
 		width <- struct{}{}
 		if v.await(ctx, min(in.price(), burstSeconds)) != nil {
@@ -68,7 +68,13 @@ func (g *Gateway) lookUpAll(w http.ResponseWriter, r *http.Request, v *visit) er
 			if err := writeLine(w, texts[i], i, found.at(g.node.Now())); err != nil || out.Flush() != nil {
 				cancel()
 			}
+			written++
 		})
+	}
+	lookups.Wait()
+	if written < len(list) {
+		// A visitor that has closed only its own half of the connection is still reading, and must not see a proper end.
+		panic(http.ErrAbortHandler)
 	}
 	return nil
 }
