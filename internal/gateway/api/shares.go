@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -79,6 +80,12 @@ func (c *Client) Share(ctx context.Context, id string, change ShareChange) (Shar
 func (c *Client) SharedFiles(ctx context.Context, id string) (SharedFiles, error) {
 	const asLongAsLookups = 20 // A listing of millions of files takes its time.
 	return call[SharedFiles](ctx, c, request{method: http.MethodGet, path: sharesPath + id, lookups: asLongAsLookups})
+}
+
+// Withdrawing returns the first of the keys whose withdrawals the node has yet to save.
+func (c *Client) Withdrawing(ctx context.Context) (Published, error) {
+	path := "/v1/withdrawing?limit=" + strconv.Itoa(lanternway.MaxLimit)
+	return call[Published](ctx, c, request{method: http.MethodGet, path: path})
 }
 
 type shares struct {
