@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/lazy"
 )
 
 const rareHelp = `List the items that few providers have online, the rarest first. Without WHAT, those
@@ -168,6 +169,11 @@ func countOnline(l api.Lookup) (online int, exact bool) {
 	return online, exact
 }
 
+// withEnds escapes a space at either end of a name, which a reader of the list would take off.
+func withEnds(name string) string { return spaceAtEnd().ReplaceAllLiteralString(name, `\x20`) }
+
+var spaceAtEnd = lazy.Regexp(`^ | $`)
+
 func (c *census) list(rare, unknown []rarity) error {
 	byName := func(a, b rarity) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Key.String(), b.Key.String()))
@@ -181,7 +187,7 @@ func (c *census) list(rare, unknown []rarity) error {
 			state = fmt.Sprintf("%d online", *r.Online)
 		}
 		_ = c.print(r, nil, func() { // A failure to write sets the exit code by itself.
-			results.println(strings.TrimSpace(fmt.Sprintf("%v  %s  %s", r.Key, state, printable(r.Name))))
+			results.println(strings.TrimSpace(fmt.Sprintf("%v  %s  %s", r.Key, state, withEnds(printable(r.Name)))))
 		})
 	}
 	fmt.Fprintf(os.Stderr, "%d of %d rare, %d unknown\n", len(rare), len(c.items), len(unknown))

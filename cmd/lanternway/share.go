@@ -37,6 +37,8 @@ type shareOptions struct {
 	listen, baseURL, catalog, data string
 	once, mapPort                  bool
 	ttl                            time.Duration
+	// given is the folder's absolute path, with any links that the user has named.
+	given string
 	// earlier is the share from before the node's --interface changed, if it has.
 	earlier *share.Share
 }
@@ -62,11 +64,17 @@ func shareCommand() *cobra.Command {
 		}
 		ctx, stop := untilStopped(cmd.Context())
 		defer stop()
+		o.given, _ = filepath.Abs(args[0]) // Without a working directory, the folder is not found either.
 		for {
-			if err := o.run(ctx, c, args[0]); !errors.Is(err, share.ErrNewInterface) {
+			switch err := o.run(ctx, c, args[0]); {
+			case errors.Is(err, share.ErrNewInterface):
+				fmt.Fprintln(os.Stderr, "lanternway: the node's --interface has changed, so the port is opened anew")
+			case errors.Is(err, errRelinked):
+				note("%s now leads to %s, which is shared in its place", args[0], realPath(o.given))
+				o.earlier = nil
+			default:
 				return err
 			}
-			fmt.Fprintln(os.Stderr, "lanternway: the node's --interface has changed, so the port is opened anew")
 		}
 	}
 	return cmd
@@ -101,13 +109,17 @@ func (o *shareOptions) run(ctx context.Context, c *client, dir string) (err erro
 	} else if err != nil {
 		return err
 	}
-	path := realPath(dir)
+	path := realPath(o.given)
 	cfg.ID = share.IDOf(path)
 	own, lock, err := o.ownDir(dir, fmt.Sprintf("%.16v-%s", status.Peer, cfg.ID))
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	cfg.Alias, err = share.NoteAlias(own, o.given, o.baseURL)
+	if err != nil {
+		run.warn(fmt.Errorf("if %s is a link and comes to lead elsewhere, withdraw %s by hand: %w", dir, path, err))
+	}
 	var server *share.Server
 	if o.listen != "" {
 		server, err = share.Listen(o.listen, network.Rules{Private: status.Private}, status.Interface)
@@ -188,7 +200,7 @@ func (o *shareOptions) ownDir(dir, name string) (own string, lock *flock.Flock, 
 	if err := os.MkdirAll(own, 0o700); err != nil {
 		return "", nil, hintedError{err, "name another folder with --data"}
 	}
-	lock = flock.New(filepath.Join(own, "lock"))
+	lock = flock.New(filepath.Join(own, share.LockName))
 	if locked, err := lock.TryLock(); err != nil {
 		return "", nil, err
 	} else if !locked {

@@ -26,6 +26,8 @@ const (
 	farewellWait = 10 * time.Second
 )
 
+var errRelinked = errors.New("the shared path leads to another folder")
+
 // A sharing is one run of the share command.
 type sharing struct {
 	*share.Share
@@ -68,6 +70,9 @@ func (s *sharing) run(ctx context.Context) error {
 	var idle, answered time.Time
 	s.judged = time.Now()
 	for answered = time.Now(); ctx.Err() == nil; s.pause(ctx) {
+		if now := realPath(s.options.given); now != s.Folder.Path && isFolder(now) {
+			return errRelinked
+		}
 		progress := s.Folder.Progress()
 		inStep, err := s.Step(ctx)
 		switch {
@@ -257,7 +262,7 @@ func (s *sharing) stop() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), farewellWait)
 	defer cancel()
-	if err := s.WithdrawAll(ctx); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if err := s.WithdrawAll(ctx); err != nil {
 		s.warn(fmt.Errorf("the records are not withdrawn, and run out by themselves: %w", err))
 	}
 	return nil

@@ -264,6 +264,9 @@ func (f *file) check(opened *os.File) error {
 	return nil
 }
 
+// Reread has the folder's top directory read again, as after a change that no notification may tell of.
+func (f *Folder) Reread() { f.markDirty(top) }
+
 func (f *Folder) markDirty(dir string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

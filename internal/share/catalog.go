@@ -136,15 +136,15 @@ func (c *Catalog) outdate() {
 }
 
 // update writes a new version if one is due, and returns the sums that have come or gone with it.
-func (c *Catalog) update(entries func() []folder.Entry, busy bool) []folder.Sum {
+func (c *Catalog) update(entries func() []folder.Entry, busy bool) (changed []folder.Sum, wrote bool) {
 	if c == nil {
-		return nil
+		return nil, false
 	}
 	now := time.Now()
 	// The first version of a run waits for all files, since it would otherwise lack some that the last one had.
 	waits := busy && (len(c.versions) == 0 || now.Sub(c.outdated) < catalogWait)
 	if c.outdated.IsZero() || waits || now.Before(c.nextWrite) {
-		return nil
+		return nil, false
 	}
 	before := c.sums()
 	versions, err := c.write(entries(), before)
@@ -155,13 +155,13 @@ func (c *Catalog) update(entries func() []folder.Entry, busy bool) []folder.Sum 
 	c.nextWrite = time.Now().Add(catalogShare * time.Since(now))
 	if err != nil {
 		c.nextWrite = now.Add(catalogWait)
-		return nil
+		return nil, false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.outdated = time.Time{}
 	c.versions = versions
-	return slices.Concat(before, versions)
+	return slices.Concat(before, versions), true
 }
 
 // Failure returns why the catalogue could not be written, if that is so.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"path"
 	"slices"
@@ -16,6 +17,22 @@ import (
 
 // IDOf returns what the node knows a folder by. dir must have no links.
 func IDOf(dir string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(dir))) }
+
+// WithdrawAll ends all that the node publishes for the folder. It does not wait until that is saved.
+func (s *Share) WithdrawAll(ctx context.Context) error {
+	// The node may have files from an earlier run, or from a call that was interrupted.
+	if err := s.list(ctx); err != nil && !errors.Is(err, ErrNewInterface) {
+		return err
+	}
+	if err := s.remove(ctx, slices.Collect(maps.Keys(s.published))); err != nil {
+		return err
+	}
+	// The pointer comes last, since that call waits for the network. The node goes on with it by itself.
+	if err := s.Catalog.unpoint(ctx, s.Node); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
 
 // An Ended is a key that a folder had.
 type Ended struct {

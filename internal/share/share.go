@@ -5,10 +5,10 @@
 package share
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -28,7 +28,7 @@ const (
 	listPeriod, listShare = 30 * time.Second, 100
 	// termsPeriod is how soon a quiet share learns that the rule for VPNs has withheld its files, or let them pass.
 	termsPeriod = 3 * time.Second
-	// removalWait is how long withdrawals wait while files are hashed. A file that has only moved then stays published.
+	// removalWait is how long a withdrawal waits for files that have yet to be read, since it may only have moved.
 	removalWait = 10 * time.Second
 )
 
@@ -42,6 +42,8 @@ type Config struct {
 	// ID names the folder at the node.
 	ID    string
 	Place Place
+	// Alias is nil if no other folder can have had this one's name.
+	Alias *Alias
 	// Catalog is nil if none is to be published.
 	Catalog *Catalog
 	// TTL is how long a record lasts, or zero for the node's default.
@@ -61,13 +63,17 @@ type Share struct {
 	stale     map[folder.Sum]struct{}
 	// pending has the keys whose change has not been seen to be saved.
 	pending map[lanternway.Key]struct{}
-	// nextList is when to list again, asked when the terms came, and removing since when withdrawals have waited.
-	nextList, asked, removing time.Time
+	// missing has since when each withdrawal has waited.
+	missing map[folder.Sum]time.Time
+	// nextList is when to list again, and asked when the terms came.
+	nextList, asked time.Time
 	// refused has the files that have been warned of.
 	refused map[folder.Sum]struct{}
 	totals  Totals
 	// wasPassed says that the rule for VPNs has let the files pass at some time. Until then nobody has heard of them.
 	wasPassed bool
+	// hasAdopted says that pending has been given the withdrawals of earlier runs.
+	hasAdopted bool
 }
 
 // Totals count keys. Added and Removed are since the start.
@@ -139,26 +145,50 @@ func (s *Share) step(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if versions := s.Catalog.update(s.entries, progress.Busy()); len(versions) > 0 {
+	if versions, wrote := s.Catalog.update(s.entries, progress.Busy()); wrote {
+		if s.Catalog.inFolder {
+			s.Folder.Reread() // It still has the version before.
+			progress.Scanning = true
+		}
 		gone, err = s.add(ctx, versions)
 		if err != nil {
 			return false, err
 		}
 	}
-	if len(gone) == 0 {
-		s.removing = time.Time{}
-	} else if s.removing.IsZero() {
-		s.removing = time.Now()
-	}
-	// Until the first scan has ended, a file that has not been found may still be there.
-	if progress.Scanned && (!progress.Busy() || time.Since(s.removing) > removalWait) {
-		if err := s.remove(ctx, gone); err != nil {
-			return false, err
-		}
+	if err := s.remove(ctx, s.surelyGone(gone)); err != nil {
+		return false, err
 	}
 	pointed, err := s.Catalog.point(ctx, s)
 	isPassed := standingIn(s.terms) != egress.Checking || len(s.published) == 0
-	return pointed && isPassed && len(s.stale) == 0 && !progress.Busy(), err
+	inStep := pointed && isPassed && len(s.stale) == 0
+	if !inStep || progress.Busy() || err != nil {
+		return false, err
+	}
+	// This comes last, so that the files which both folders have stay published.
+	err = s.endFormer(ctx, progress)
+	return err == nil, err
+}
+
+// surelyGone returns those of some missing files that no file which has yet to be read can stand for, or that have
+// waited long enough for that.
+func (s *Share) surelyGone(missing []folder.Sum) (gone []folder.Sum) {
+	// The progress comes first. A file that is read after it either counts in it, or has its path.
+	progress, now, since := s.Folder.Progress(), time.Now(), s.missing
+	mayReturn := progress.Busy() || progress.Waiting > 0
+	s.missing = map[folder.Sum]time.Time{}
+	for _, sum := range missing {
+		if _, _, isBack := s.wanted(sum); isBack {
+			continue
+		}
+		began := cmp.Or(since[sum], now)
+		// Until the first scan has ended, a file that has not been found may still be there.
+		if progress.Scanned && (!mayReturn || now.Sub(began) > removalWait) {
+			gone = append(gone, sum)
+		} else {
+			s.missing[sum] = began
+		}
+	}
+	return gone
 }
 
 // entries returns the folder's files but for those that cannot be published, which no follower could fetch.
@@ -349,53 +379,6 @@ func (s *Share) ttlSeconds() *float64 {
 		return nil
 	}
 	return new(s.TTL.Seconds())
-}
-
-// WithdrawAll ends all that the node is known to publish for the folder.
-func (s *Share) WithdrawAll(ctx context.Context) error {
-	return errors.Join(s.Catalog.unpoint(ctx, s.Node), s.remove(ctx, slices.Collect(maps.Keys(s.published))))
-}
-
-// Unsaved is what is left of a Share's changes.
-type Unsaved struct {
-	// Keys counts them. Readers get the Findable among them, in a network that is too small to save anything.
-	Keys, Findable int
-	// Queued and SecondsLeft are for all that the node has to do.
-	Queued, SecondsLeft int
-	// Setback is why a publish has failed, if one has.
-	Setback string
-}
-
-// Unsaved asks the node which changes it has yet to save.
-func (s *Share) Unsaved(ctx context.Context) (u Unsaved, err error) {
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.pending)), api.MaxBatch) {
-		progress, err := s.Node.Progress(ctx, keys)
-		if err != nil {
-			return u, err
-		}
-		// The node forgets a withdrawal once that is saved. A file that it does not know is not published.
-		for _, key := range keys {
-			sum, _ := key.SHA256()
-			if _, isWanted := s.published[sum]; !isWanted {
-				delete(s.pending, key)
-			}
-		}
-		u.Queued, u.SecondsLeft = progress.Queued, progress.SecondsLeft
-		for _, p := range progress.Publications {
-			sum, _ := p.Key.SHA256()
-			if _, isWanted := s.published[sum]; p.Saved && !(isWanted && p.Withdrawn) {
-				delete(s.pending, p.Key)
-				continue
-			}
-			s.pending[p.Key] = struct{}{}
-			if p.Findable {
-				u.Findable++
-			}
-			u.Setback = max(u.Setback, p.Error)
-		}
-	}
-	u.Keys = len(s.pending)
-	return u, nil
 }
 
 func keyOf(sum folder.Sum) lanternway.Key { return lanternway.KeyFromSHA256(sum) }

@@ -1,11 +1,14 @@
 package share
 
 import (
+	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,6 +27,10 @@ type fakeNode struct {
 	first    []lanternway.Key
 	pointer  string
 	standing egress.Standing
+	// leaving has the withdrawals that are not saved.
+	leaving []api.Publication
+	// withdrawsPointer is called when the node is asked to.
+	withdrawsPointer func()
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -57,8 +64,18 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "PUT /v1/pointers/films":
 		n.pointer = body.Value
 		reply = map[string]string{"signed": "AQ=="}
+	case "DELETE /v1/pointers/films":
+		n.withdrawsPointer()
+		reply = map[string]string{"signed": "AQ=="}
+	case "GET /v1/withdrawing":
+		reply = api.Published{Publications: append([]api.Publication{}, n.leaving...), Total: len(n.leaving)}
 	default:
 		progress := api.Progress{Publications: []api.Publication{}}
+		for _, p := range n.leaving {
+			if slices.Contains(body.Keys, p.Key) {
+				progress.Publications = append(progress.Publications, p)
+			}
+		}
 		for _, key := range body.Keys {
 			if _, has := n.files[key]; has && n.standing == egress.Published {
 				progress.Publications = append(progress.Publications, api.Publication{Key: key, Saved: true})
@@ -190,4 +207,68 @@ func TestAFileThatIsDeletedWhileTheNodeLosesItsStoreIsWithdrawn(t *testing.T) {
 	if got := s.Totals().Published; got != 1 {
 		t.Errorf("%d are published", got)
 	}
+}
+
+func TestAFileThatIsTouchedStaysPublished(t *testing.T) {
+	s, _ := newShare(t, "")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	if err := os.Chtimes(filepath.Join(s.Folder.Path, "file"), time.Time{}, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	f, err := folder.Open(s.Folder.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	s.Folder = f // This one has scanned since.
+	s.Relist()
+	until(t, "it is read again", func() bool { return isInStep(t, s) && len(f.Sums()) == 1 })
+	if got := s.Totals().Removed; got > 0 {
+		t.Errorf("it has been withdrawn %d times", got)
+	}
+}
+
+func TestTheCatalogueOfAnEarlierRunIsWithdrawn(t *testing.T) {
+	earlier := (&Catalog{label: "films"}).name()
+	s, node := newShare(t, "films", earlier)
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() {
+		if _, has := node.files[keyOf(sha256.Sum256([]byte(earlier)))]; has || len(node.files) != 2 {
+			t.Errorf("the node has %v", node.files)
+		}
+	})
+}
+
+func TestAWithdrawalOfAnEarlierRunIsNotSavedUntilTheNodeSaysSo(t *testing.T) {
+	s, node := newShare(t, "")
+	node.with(func() {
+		node.leaving = []api.Publication{
+			{Key: keyOf(folder.Sum{1}), Name: filepath.Base(s.Folder.Path) + "/deleted", Withdrawn: true},
+			{Key: keyOf(folder.Sum{2}), Name: "another folder/deleted", Withdrawn: true},
+		}
+	})
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	for _, want := range []int{1, 0} {
+		if left, err := s.Unsaved(t.Context()); err != nil || left.Keys != want {
+			t.Errorf("%+v is left, want %d: %v", left, want, err)
+		}
+		node.with(func() { node.leaving = node.leaving[1:] })
+	}
+}
+
+func TestAStopWithdrawsAllFilesThoughThePointerTakesAllTheTime(t *testing.T) {
+	s, node := newShare(t, "films")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	ctx, timeIsUp := context.WithCancel(t.Context())
+	defer timeIsUp()
+	node.with(func() {
+		node.withdrawsPointer = timeIsUp
+		node.files[keyOf(folder.Sum{1})] = api.SharedFile{Key: keyOf(folder.Sum{1})} // The answer to that call was lost.
+	})
+	err := s.WithdrawAll(ctx)
+	node.with(func() {
+		if err != nil || len(node.files) > 0 || ctx.Err() == nil {
+			t.Errorf("%d files are left, and the pointer's call has ended with %v: %v", len(node.files), ctx.Err(), err)
+		}
+	})
 }

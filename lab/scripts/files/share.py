@@ -1,0 +1,149 @@
+"""What is found is what a shared folder has, through renames, retries, outages and changes of its catalogue.
+
+Each story has a node of its own, and --story=NAME plays only that one. --control leaves out what its docstring ends with.
+"""
+
+import hashlib
+import mmap
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness import PROGRAM, each, need, option, run, say, wait
+from harness.tools import holds
+
+
+def sum_of(text):
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
+class Folder:
+    def __init__(self, name, node, reader):
+        self.node, self.reader, self.path = node, reader, Path(node.net.folder, name)
+        self.path.mkdir()
+        self.key = self.write("a")
+        self.write("b")
+
+    def write(self, name):
+        """Returns the key of a file that no other folder has."""
+        (self.path / name).write_text(f"{self.path}/{name}")
+        os.utime(self.path / name, (time.time() - 3600,) * 2)
+        return sum_of(f"{self.path}/{name}")
+
+    def share(self, *flags, path=None):
+        words = [PROGRAM, "share", path or self.path, *flags, "--api", f"http://127.0.0.1:{10000 + self.node.i}"]
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        self.node.net.helpers.append(subprocess.Popen(words, env=self.node.net.environment(), **quiet))
+        return self.node.net.helpers[-1]
+
+    def once(self, *flags, path=None):
+        return self.share("--once", "--base-url=https://files.invalid/", *flags, path=path).wait()
+
+    def serve(self, *flags):
+        process = self.share(f"--listen=:{8000 + self.node.i}", "--map-port=false", *flags)
+        wait(self.is_found, 60, "the file to be found")
+        time.sleep(5)
+        return process
+
+    def is_found(self):
+        return self.reader.find(self.key)[0] == 200
+
+    def is_denied(self):
+        return self.reader.find(self.key)[0] == 404
+
+    def strays(self):
+        """Returns the keys that the node publishes and no file has."""
+        listed = {p["key"] for p in self.node.call("GET", "/v1/library")[1]["publications"]}
+        return listed - {hashlib.sha256(file.read_bytes()).hexdigest() for file in self.path.iterdir()}
+
+
+def rename(folder, control):
+    """A file stays findable while it is renamed, or has its mode or its time changed."""
+    folder.serve()
+    a, c, denials = folder.path / "a", folder.path / "c", 0
+    for change in (lambda: a.rename(c), lambda: c.chmod(0o664), c.touch, lambda: c.rename(a)):
+        if not control:
+            change()
+        end = time.time() + 5
+        while time.time() < end:
+            denials += folder.is_denied()
+            time.sleep(0.02)
+    return denials and f"{denials} lookups of a file that was always there got 404"
+
+
+def catalogue(folder, control):
+    """--once leaves no earlier catalogue published, when a file has been added."""
+    need(folder.once("--catalog=c") == 0, "the first run failed")
+    time.sleep(3)  # A file that has just been written is not shared.
+    if not control:
+        folder.write("new")
+    need(folder.once("--catalog=c") == 0, "the second run failed")
+    return folder.strays() and "an earlier catalogue is renewed, at a URL that has other bytes"
+
+
+def retry(folder, control):
+    """--once succeeds only if a withdrawal is saved, also if an earlier run has begun that."""
+    need(folder.once() == 0, "the first run failed")
+    mend = folder.node.net.cut([folder.node])
+    (folder.path / "a").unlink()
+    if not control:
+        need(folder.once() == 3, "the run in the outage did not fail")
+    false_success = folder.once() == 0 and folder.is_found()
+    mend()
+    need(folder.once() == 0, "the run after the outage failed")
+    return false_success and "it exited with 0 while the deleted file was still found"
+
+
+def stop(folder, control):
+    """A share that is stopped during an outage has its files withdrawn after it, also if it has a catalogue."""
+    process = folder.serve(*[] if control else ["--catalog=c"])
+    mend = folder.node.net.cut([folder.node])
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    mend()
+    return not holds(folder.is_denied, 90, 1) and "90 s after the outage its file is still found, at a dead URL"
+
+
+def link(folder, control):
+    """A deleted file is withdrawn by the next run, also if the shared path is a link that now leads elsewhere."""
+    current, release = folder.path.with_name("current"), folder.path.with_name("release")
+    current.symlink_to(folder.path)
+    need(folder.once(path=current) == 0, "the first run failed")
+    (folder.path / "a").unlink()
+    if not control:
+        folder.path = folder.path.rename(release)
+        current.unlink()
+        current.symlink_to(release)
+    need(folder.once(path=current) == 0, "the second run failed")
+    return not holds(folder.is_denied, 60, 1) and "the file from before the link changed is renewed"
+
+
+def mapped(folder, control):
+    """An edit is noticed, also if it is made through a memory map. That is a known bug where TMPDIR is a tmpfs."""
+    with open(folder.path / "a", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as memory:
+        first = memory[0]
+        folder.serve()
+        if control:
+            file.write(b"x")
+        else:
+            memory[0] = first ^ 1
+    return not holds(folder.is_denied, 120, 1) and "the hash from before the edit is still published"
+
+
+def main(net, control):
+    stories = [s for s in (rename, catalogue, retry, stop, link, mapped) if option("story", s.__name__) == s.__name__]
+    nodes = net.grow(12 + len(stories))
+    net.settle()
+
+    def play(i):
+        name = stories[i].__name__
+        broken = stories[i](Folder(name, nodes[12 + i], nodes[i]), control)
+        say(name + ":", broken or "as promised")
+        return broken and name
+
+    return ", ".join(filter(None, each(play, range(len(stories)))))
+
+
+run(main)
