@@ -27,7 +27,7 @@ type result struct {
 	// began is when the lookup did, and generation was that of its keys then.
 	began      time.Time
 	generation uint64
-	// expires is when the first of its records or addresses ends, by the node's clock.
+	// expires is when it or the first of its records or addresses ends, by the node's clock.
 	expires time.Time
 
 	renewing atomic.Bool
@@ -63,8 +63,9 @@ func (r *result) size() int {
 }
 
 // firstEnd returns when the first of records ends, or one of their offers that has yet to at the given time.
+// That is maxAge later at most, by the time of day, which unlike the timers goes on while the machine sleeps.
 func firstEnd(records []lanternway.Record, now time.Time) time.Time {
-	first := now.Add(maxAge + time.Hour)
+	first := now.Round(0).Add(maxAge)
 	for _, r := range records {
 		if r.Expires.Before(first) {
 			first = r.Expires

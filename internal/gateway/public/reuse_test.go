@@ -236,3 +236,15 @@ type discard struct{ header http.Header }
 func (d discard) Header() http.Header       { return d.header }
 func (discard) Write(b []byte) (int, error) { return len(b), nil }
 func (discard) WriteHeader(int)             {}
+
+func TestNoAnswerOutlastsASleepOfTheMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := offering()
+		g := New(node, Policy{})
+		get(g, providers)
+		node.Behind = -maxAge // The time of day has moved on, and the timers have not.
+		if get(g, providers); node.Lookups.Load() != 2 {
+			t.Error("the answer from before is given again")
+		}
+	})
+}
