@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/folder"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/share"
 )
 
@@ -251,18 +250,16 @@ func (s *sharing) awaitSaved(ctx context.Context) error {
 	}
 }
 
-// stop is for a signal. A library is left to run out, since withdrawing it and publishing it again could take hours.
+// stop is for a signal.
 func (s *sharing) stop() error {
-	switch {
-	case s.options.listen == "": // So it is with --once.
+	if s.options.listen == "" { // So it is with --once.
 		return s.options.interrupted()
-	case s.Totals().Published > lease.LibraryKeys:
-		s.say(func() { note("the records run out by themselves, unless this command is started again") })
-		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), farewellWait)
 	defer cancel()
-	if err := s.WithdrawAll(ctx); err != nil {
+	if err := s.WithdrawAll(ctx); errors.Is(err, share.ErrLibrary) {
+		s.say(func() { note("%v", err) })
+	} else if err != nil {
 		s.warn(fmt.Errorf("the records are not withdrawn, and run out by themselves: %w", err))
 	}
 	return nil

@@ -13,16 +13,26 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // IDOf returns what the node knows a folder by. dir must have no links.
 func IDOf(dir string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(dir))) }
 
-// WithdrawAll ends all that the node publishes for the folder. It does not wait until that is saved.
+// ErrLibrary means that a folder is left to run out, since withdrawing it and publishing it again could take hours.
+var ErrLibrary = errors.New("the records run out by themselves, unless this command is started again")
+
+// WithdrawAll ends all that the node publishes for the folder, or fails with [ErrLibrary]. It does not wait until that
+// is saved.
 func (s *Share) WithdrawAll(ctx context.Context) error {
-	// The node may have files from an earlier run, or from a call that was interrupted.
-	if err := s.list(ctx); err != nil && !errors.Is(err, ErrNewInterface) {
-		return err
+	if len(s.published) <= lease.LibraryKeys {
+		// The node may have more, from an earlier run or from a call that was interrupted.
+		if err := s.list(ctx); err != nil && !errors.Is(err, ErrNewInterface) {
+			return err
+		}
+	}
+	if len(s.published) > lease.LibraryKeys {
+		return ErrLibrary
 	}
 	if err := s.remove(ctx, slices.Collect(maps.Keys(s.published))); err != nil {
 		return err

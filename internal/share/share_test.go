@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternway/lanternway/internal/folder"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // A fakeNode saves at once whatever it publishes.
@@ -271,4 +273,17 @@ func TestAStopWithdrawsAllFilesThoughThePointerTakesAllTheTime(t *testing.T) {
 			t.Errorf("%d files are left, and the pointer's call has ended with %v: %v", len(node.files), ctx.Err(), err)
 		}
 	})
+}
+
+func TestAStopBeforeTheFirstListingLeavesALibrary(t *testing.T) {
+	s, node := newShare(t, "")
+	node.with(func() {
+		for i := range lease.LibraryKeys + 1 {
+			key := keyOf(folder.Sum{byte(i), byte(i >> 8)})
+			node.files[key] = api.SharedFile{Key: key}
+		}
+	})
+	if err := s.WithdrawAll(t.Context()); !errors.Is(err, ErrLibrary) || s.Totals().Removed > 0 {
+		t.Errorf("it has withdrawn %d: %v", s.Totals().Removed, err)
+	}
 }

@@ -1,6 +1,7 @@
 """What is found is what a shared folder has, through renames, retries, outages and changes of its catalogue.
 
-Each story has a node of its own, and --story=NAME plays only that one. --control leaves out what its docstring ends with.
+Each story has a node of its own, and --story=NAME plays only that one. "mapped" is played only if it is named.
+--control leaves out the condition that a story's first sentence ends with.
 """
 
 import hashlib
@@ -41,8 +42,8 @@ class Folder:
     def once(self, *flags, path=None):
         return self.share("--once", "--base-url=https://files.invalid/", *flags, path=path).wait()
 
-    def serve(self, *flags):
-        process = self.share(f"--listen=:{8000 + self.node.i}", "--map-port=false", *flags)
+    def serve(self, *flags, path=None):
+        process = self.share(f"--listen=:{8000 + self.node.i}", "--map-port=false", *flags, path=path)
         wait(self.is_found, 60, "the file to be found")
         time.sleep(5)
         return process
@@ -120,6 +121,23 @@ def link(folder, control):
     return not holds(folder.is_denied, 60, 1) and "the file from before the link changed is renewed"
 
 
+def relink(folder, control):
+    """A running share follows its folder, also if the shared path is a link that comes to lead elsewhere."""
+    current, release, new = (folder.path.with_name(name) for name in ("running", "later", "new-link"))
+    current.symlink_to(folder.path)
+    folder.serve(path=current)
+    if control:
+        (folder.path / "a").unlink()
+    else:
+        folder.path = release
+        release.mkdir()
+        new.symlink_to(release)
+        new.replace(current)
+    key = folder.write("c")
+    is_in_step = holds(lambda: folder.is_denied() and folder.reader.find(key)[0] == 200, 60, 1)
+    return not is_in_step and "it goes on sharing the folder that the link had led to"
+
+
 def mapped(folder, control):
     """An edit is noticed, also if it is made through a memory map. That is a known bug where TMPDIR is a tmpfs."""
     with open(folder.path / "a", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as memory:
@@ -133,7 +151,8 @@ def mapped(folder, control):
 
 
 def main(net, control):
-    stories = [s for s in (rename, catalogue, retry, stop, link, mapped) if option("story", s.__name__) == s.__name__]
+    stories = [rename, catalogue, retry, stop, link, relink]
+    stories = [s for s in [*stories, mapped] if s.__name__ == option("story", "")] or stories
     nodes = net.grow(12 + len(stories))
     net.settle()
 
