@@ -90,9 +90,10 @@ type turn struct {
 	*candidate
 	answer *answer
 	began  time.Time
-	// lengths has the part's at each of the last looks, and stalling is since when it has grown by little from stalledAt.
+	// lengths has the part's at each of the last looks, and stalled is for how long it has grown by little from stalledAt.
+	// That is counted in looks, so that a pause of this process is not held against the provider.
 	lengths   []int64
-	stalling  time.Time
+	stalled   time.Duration
 	stalledAt int64
 }
 
@@ -277,8 +278,7 @@ func (d *download) write(c *candidate, a *answer) {
 	if !slices.Contains(d.writers, c) {
 		d.writers = append(d.writers, c)
 	}
-	now := time.Now()
-	d.writing = &turn{candidate: c, answer: a, began: now, lengths: []int64{a.from}, stalling: now, stalledAt: a.from}
+	d.writing = &turn{candidate: c, answer: a, began: time.Now(), lengths: []int64{a.from}, stalledAt: a.from}
 	d.help(func() func() {
 		defer a.close()
 		defer d.unbook(d.part)
@@ -339,7 +339,7 @@ func (d *download) look() {
 		d.Progress(length, 0)
 	}
 	w.measure(length)
-	if time.Since(w.stalling) > stallTime {
+	if w.stalled > stallTime {
 		w.answer.cancel(errStalled)
 	}
 	left := d.secondsFor(w.candidate)
@@ -360,10 +360,11 @@ func (t *turn) measure(length int64) {
 	span := time.Duration(len(t.lengths)-1) * pace
 	t.rate = float64(length-t.lengths[0]+1) / min(span, time.Since(t.began)).Seconds()
 	if length >= t.stalledAt+leastBytes {
-		t.stalling, t.stalledAt = time.Now(), length
+		t.stalled, t.stalledAt = 0, length
 	} else {
+		t.stalled += pace
 		// However little is left, one that has stalled for some time may well need that time again.
-		t.rate = min(t.rate, float64(max(t.size-length, 1))/time.Since(t.stalling).Seconds())
+		t.rate = min(t.rate, float64(max(t.size-length, 1))/t.stalled.Seconds())
 	}
 }
 

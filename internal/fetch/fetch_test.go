@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/network"
@@ -434,4 +436,33 @@ func TestAProviderIsNotDroppedHoweverOftenItIsOutpaced(t *testing.T) {
 	if len(d.result.Failures) > 0 {
 		t.Errorf("it is dropped: %v", d.result.Failures[0])
 	}
+}
+
+func TestOnlyTimeInWhichADownloadRunsCountsAsAStall(t *testing.T) {
+	s := newScene(t)
+	synctest.Test(t, func(t *testing.T) {
+		p, err := openPart(t.Context(), s.Target)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.abandon()
+		d := &download{Client: s.Client, Target: s.Target, ctx: t.Context(), part: p, reports: make(chan func(), 1)}
+		body, _ := io.Pipe()
+		a := &answer{body: body, size: 1, left: 1, sized: true}
+		a.ctx, a.cancel = context.WithCancelCause(t.Context())
+		d.write(new(candidate), a)
+		time.Sleep(2 * stallTime) // The process is paused.
+		if d.look(); a.ctx.Err() != nil {
+			t.Error("the provider is dropped at the first look")
+		}
+		for range stallTime / pace {
+			time.Sleep(pace)
+			d.look()
+		}
+		if a.ctx.Err() == nil {
+			t.Error("a provider that sends nothing is kept")
+		}
+		body.Close()
+		d.helpers.Wait()
+	})
 }

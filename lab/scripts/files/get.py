@@ -1,24 +1,27 @@
 """Providers with other bytes neither erase a part that was fetched earlier, nor keep a good provider from delivering.
 
 In "page" a dead link answers with a web page and the status 200. In "crowd" three providers have such links, four each,
-and are quicker than the good one. --control has those links answer with 404.
+and are quicker than the good one. In "pause" the command is stopped for 25 s, as by Ctrl-Z, beside one good provider.
+--control has those links answer with 404, and leaves out the pause.
 """
 
 import hashlib
 import os
+import signal
+import subprocess
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from harness import each, need, run, saved, say
+from harness import PROGRAM, each, need, run, saved, say
 from harness.tools import background
 
 PIECE, PIECES, HOST = 100_000, 100, "198.19.240.1"
-FILES = {"/page": os.urandom(PIECE * PIECES), "/crowd": os.urandom(PIECE * PIECES)}
+FILES = {path: os.urandom(PIECE * PIECES) for path in ("/page", "/crowd", "/pause")}
 
 
 class Server(ThreadingHTTPServer):
-    control = False
+    control, request_queue_size = False, 100
 
     def server_bind(self):
         self.socket.bind(self.server_address)  # The usual one also asks a name server.
@@ -44,7 +47,7 @@ class Handler(BaseHTTPRequestHandler):
         self.end_headers()
         for at in range(start, len(file) // 2 if self.path == "/page" else len(file), PIECE):
             self.wfile.write(file[at : at + PIECE])
-            time.sleep(0.3 if self.path == "/crowd" else 0)
+            time.sleep(0 if self.path == "/page" else 0.3)
 
     def log_message(self, *_):
         pass
@@ -84,7 +87,18 @@ def main(net, control):
         say(errors[-400:])
         return code and f"get exited with {code} beside a good provider"
 
-    return "; ".join(filter(None, each(lambda story: story(), [page, crowd])))
+    def pause():
+        words = [PROGRAM, "get", offer(nodes[7], "/pause", "/pause"), "--api=http://127.0.0.1:10000"]
+        gets = [subprocess.Popen([*words, f"--output={net.folder}/pause{i}"]) for i in range(40)]
+        net.helpers += gets
+        for number, wait in () if control else ((signal.SIGSTOP, 4), (signal.SIGCONT, 25)):
+            time.sleep(wait)
+            for get in gets:
+                get.send_signal(number)
+        failed = sum(get.wait() != 0 for get in gets)
+        return failed and f"{failed} of {len(gets)} downloads failed after a pause"
+
+    return "; ".join(filter(None, each(lambda story: story(), [page, crowd, pause])))
 
 
 run(main)
