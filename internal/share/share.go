@@ -5,17 +5,12 @@
 package share
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/folder"
@@ -67,9 +62,9 @@ type Share struct {
 	missing map[folder.Sum]time.Time
 	// nextList is when to list again, and asked when the terms came.
 	nextList, asked time.Time
-	// refused has the files that have been warned of.
-	refused map[folder.Sum]struct{}
-	totals  Totals
+	// refused has the files that can have no record, and declined those that the node has not taken.
+	refused, declined map[folder.Sum]struct{}
+	totals            Totals
 	// wasPassed says that the rule for VPNs has let the files pass at some time. Until then nobody has heard of them.
 	wasPassed bool
 	// hasAdopted says that pending has been given the withdrawals of earlier runs.
@@ -90,7 +85,7 @@ type entry struct {
 func New(cfg Config) *Share {
 	return &Share{
 		Config: cfg, stale: map[folder.Sum]struct{}{},
-		pending: map[lanternway.Key]struct{}{}, refused: map[folder.Sum]struct{}{},
+		pending: map[lanternway.Key]struct{}{}, refused: map[folder.Sum]struct{}{}, declined: map[folder.Sum]struct{}{},
 	}
 }
 
@@ -104,7 +99,7 @@ func (s *Share) Succeed(earlier *Share) {
 // Totals returns the counts so far.
 func (s *Share) Totals() Totals {
 	t := s.totals
-	t.Published, t.Refused = len(s.published), len(s.refused)
+	t.Published, t.Refused = len(s.published), len(s.refused)+len(s.declined)
 	return t
 }
 
@@ -169,28 +164,6 @@ func (s *Share) step(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// surelyGone returns those of some missing files that no file which has yet to be read can stand for, or that have
-// waited long enough for that.
-func (s *Share) surelyGone(missing []folder.Sum) (gone []folder.Sum) {
-	// The progress comes first. A file that is read after it either counts in it, or has its path.
-	progress, now, since := s.Folder.Progress(), time.Now(), s.missing
-	mayReturn := progress.Busy() || progress.Waiting > 0
-	s.missing = map[folder.Sum]time.Time{}
-	for _, sum := range missing {
-		if _, _, isBack := s.wanted(sum); isBack {
-			continue
-		}
-		began := cmp.Or(since[sum], now)
-		// Until the first scan has ended, a file that has not been found may still be there.
-		if progress.Scanned && (!mayReturn || now.Sub(began) > removalWait) {
-			gone = append(gone, sum)
-		} else {
-			s.missing[sum] = began
-		}
-	}
-	return gone
-}
-
 // entries returns the folder's files but for those that cannot be published, which no follower could fetch.
 func (s *Share) entries() []folder.Entry {
 	return slices.DeleteFunc(s.Folder.Entries(), func(e folder.Entry) bool {
@@ -244,104 +217,6 @@ func seconds(n float64) time.Duration { return time.Duration(n * float64(time.Se
 // dueOf returns when a lease is a third of the way through its life.
 func (s *Share) dueOf(asked time.Time, secondsLeft float64) int64 {
 	return asked.Add(seconds(secondsLeft) - s.lifetime()*2/3).UnixMilli()
-}
-
-// add sends the changed and stale files that the node lacks or has otherwise, and returns those that the folder no
-// longer has.
-func (s *Share) add(ctx context.Context, changed []folder.Sum) (gone []folder.Sum, err error) {
-	for _, sum := range changed {
-		s.stale[sum] = struct{}{}
-	}
-	var batch []api.SharedFile
-	entries, now := map[folder.Sum]entry{}, time.Now()
-	flush := func() error {
-		if len(batch) == 0 {
-			return nil
-		}
-		change := api.ShareChange{Files: batch}
-		if sum, has := s.Catalog.present(); has && entries[sum] != (entry{}) {
-			change.First = keyOf(sum) // Followers see no change until the pointer can be set to it.
-		}
-		if err := s.send(ctx, change); err != nil {
-			return err
-		}
-		for sum, l := range entries {
-			if _, had := s.published[sum]; !had {
-				s.totals.Added++
-			}
-			s.published[sum], s.pending[keyOf(sum)] = l, struct{}{}
-			delete(s.stale, sum)
-			s.Catalog.sent(sum)
-		}
-		batch = nil
-		clear(entries)
-		return nil
-	}
-	for sum := range s.stale {
-		file, tag, exists := s.wanted(sum)
-		has, published := s.published[sum]
-		lasts := s.Place.renewed() || now.UnixMilli() < has.due
-		switch current := published && has.tag == tag && lasts; {
-		case !exists && published:
-			gone = append(gone, sum)
-		case !exists, current:
-			delete(s.stale, sum)
-		default:
-			batch = append(batch, file)
-			entries[sum] = entry{tag, s.dueOf(now, s.terms.TTLSeconds)}
-		}
-		if len(batch) == api.MaxBatch {
-			if err := flush(); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return gone, flush()
-}
-
-// wanted returns how a sum should be published, and a tag that changes with any part of that.
-func (s *Share) wanted(sum folder.Sum) (file api.SharedFile, tag uint64, exists bool) {
-	within, exists := s.Folder.PathOf(sum)
-	if !exists {
-		within, exists = s.Catalog.pathOf(sum)
-	}
-	if !exists {
-		delete(s.refused, sum)
-		return file, 0, false
-	}
-	addresses, err := s.Place.addressesOf(sum, within)
-	if err != nil {
-		if _, warned := s.refused[sum]; !warned {
-			s.Warn(fmt.Errorf("%q is left out: %w", within, err))
-		}
-		s.refused[sum] = struct{}{}
-		return file, 0, false
-	}
-	delete(s.refused, sum)
-	file = api.SharedFile{Key: keyOf(sum), Name: path.Join(filepath.Base(s.Folder.Path), within), Addresses: addresses}
-	file.Path = path.Join(filepath.ToSlash(s.Folder.Path), within)
-	tag = xxh3.Hash(fmt.Append(nil, file.Name, addresses, tagged(s.terms), s.Place.renewed()))
-	file.Tag = strconv.FormatUint(tag, 36)
-	return file, tag, true
-}
-
-func (s *Share) remove(ctx context.Context, gone []folder.Sum) error {
-	for sums := range slices.Chunk(gone, api.MaxBatch) {
-		var keys api.Keys
-		for _, sum := range sums {
-			keys = append(keys, keyOf(sum))
-		}
-		if _, err := s.Node.Share(ctx, s.ID, api.ShareChange{Remove: keys}); err != nil {
-			return err
-		}
-		for i, sum := range sums {
-			delete(s.published, sum)
-			delete(s.stale, sum)
-			s.pending[keys[i]] = struct{}{}
-		}
-		s.totals.Removed += len(sums)
-	}
-	return nil
 }
 
 func (s *Share) send(ctx context.Context, change api.ShareChange) error {

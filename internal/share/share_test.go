@@ -31,6 +31,8 @@ type fakeNode struct {
 	standing egress.Standing
 	// leaving has the withdrawals that are not saved.
 	leaving []api.Publication
+	// declined is a key that too many folders have.
+	declined lanternway.Key
 	// withdrawsPointer is called when the node is asked to.
 	withdrawsPointer func()
 }
@@ -47,6 +49,12 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var reply any
 	switch r.Method + " " + r.URL.Path {
 	case "POST /v1/shares/id":
+		if slices.ContainsFunc(body.Files, func(f api.SharedFile) bool { return f.Key == n.declined }) {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusBadRequest)
+			json.NewEncoder(w).Encode(api.ProblemOf(lanternway.ErrInvalid))
+			return
+		}
 		for _, f := range body.Files {
 			n.files[f.Key] = f
 		}
@@ -285,5 +293,21 @@ func TestAStopBeforeTheFirstListingLeavesALibrary(t *testing.T) {
 	})
 	if err := s.WithdrawAll(t.Context()); !errors.Is(err, ErrLibrary) || s.Totals().Removed > 0 {
 		t.Errorf("it has withdrawn %d: %v", s.Totals().Removed, err)
+	}
+}
+
+func TestAFileThatTheNodeDeclinesCostsNoOther(t *testing.T) {
+	s, node := newShare(t, "", "common", "a", "b", "c")
+	node.with(func() {
+		node.declined = keyOf(sha256.Sum256([]byte("common")))
+		node.files[keyOf(folder.Sum{1})] = api.SharedFile{Key: keyOf(folder.Sum{1})}
+	})
+	for _, want := range []Totals{{Published: 4, Added: 4, Removed: 1, Refused: 1}, {Published: 5, Added: 5, Removed: 1}} {
+		until(t, "all is in step", func() bool { return isInStep(t, s) })
+		if got := s.Totals(); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+		node.with(func() { node.declined = lanternway.Key{} })
+		s.Relist()
 	}
 }

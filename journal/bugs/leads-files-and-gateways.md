@@ -6,7 +6,6 @@ A model tested these at 46615e54, on real processes in network namespaces. [The 
 
 These were seen, and not followed up.
 
-- If 16 shared folders have one file, such as an empty one, `share` of a 17th exits with 2. By the code, a running command then ends too, and `--once` never gets to its withdrawals.
 - On a node that was cut off, `rare` took 270 s to call 120 keys unknown.
 - With `--listen`, the catalogue before the present one stays published and served until the next change, with the names of deleted files.
 - A subfolder that cannot be read has its files withdrawn at once, although the server at `--base-url` may still have them. By the code, a passing error such as a lack of descriptors does the same until the next scan.
@@ -14,7 +13,7 @@ These were seen, and not followed up.
 
 These are read from the code.
 
-- A `get` that is paused for over 20 s, or whose disk stalls for that long, may drop its only provider as stalled. The next run resumes.
+- A `get` whose disk stalls for over 20 s may drop its only provider as stalled. The next run resumes.
 - A catalogue that is written while a renamed file waits to be read lacks that file until the next version.
 - A catalogue that is deleted from its folder within 2 s of being written, as by `rsync --delete`, is not written again until the next change.
 - With `--base-url`, the catalogue is overwritten before its pointer moves. While the node is off or cut off, followers get the wrong hash.
@@ -26,7 +25,7 @@ These are read from the code.
 
 Four folders changed at random for 150 s among 20 nodes, two with `--listen` and two with `--base-url`, and all with catalogues. Their commands were killed and stopped, their nodes were killed, paused and cut off, and other members restarted.
 Two readers mirrored the catalogues throughout. No fetched file had a wrong hash. After 110 s of calm, each of about 500 hashes was found if a folder had it and not found otherwise, and a mirror equalled each folder.
-That was run once before the fixes and once after most of them, with different seeds. It did not judge lookups during the faults, and had no liars.
+That was run once before the fixes, once after most and once after all, with different seeds. It did not judge lookups during the faults, and had no liars.
 
 ## Cases from reports on other software
 

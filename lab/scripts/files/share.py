@@ -138,6 +138,21 @@ def relink(folder, control):
     return not is_in_step and "it goes on sharing the folder that the link had led to"
 
 
+def common(folder, control):
+    """A deleted file is withdrawn, also if the folder has gained a file that 16 others have."""
+    need(folder.once() == 0, "the first run failed")
+    for i in range(15 if control else 16):
+        other = Folder(f"other{i}", folder.node, folder.reader)
+        (other.path / "b").write_text("")
+        os.utime(other.path / "b", (time.time() - 3600,) * 2)
+        need(other.once() == 0, "another folder was not shared")
+    (folder.path / "a").unlink()
+    (folder.path / "empty").touch()
+    time.sleep(3)
+    code = folder.once()
+    return not holds(folder.is_denied, 60, 1) and f"it exited with {code}, and the deleted file is renewed"
+
+
 def mapped(folder, control):
     """An edit is noticed, also if it is made through a memory map. That is a known bug where TMPDIR is a tmpfs."""
     with open(folder.path / "a", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as memory:
@@ -151,7 +166,7 @@ def mapped(folder, control):
 
 
 def main(net, control):
-    stories = [rename, catalogue, retry, stop, link, relink]
+    stories = [rename, catalogue, retry, stop, link, relink, common]
     stories = [s for s in [*stories, mapped] if s.__name__ == option("story", "")] or stories
     nodes = net.grow(12 + len(stories))
     net.settle()
