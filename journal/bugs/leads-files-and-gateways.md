@@ -4,8 +4,9 @@ A model tested these at 46615e54, on real processes in network namespaces. [The 
 
 ## Suspicions
 
-These were seen, and not followed up.
+These were seen, and not traced.
 
+- **In one run of the load below, a sharing node gave no list for `GET /v1/library` after 110 s of calm.** It may have died. Neither the answer nor its log was kept, and three more runs with that seed did not repeat it.
 - On a node that was cut off, `rare` took 270 s to call 120 keys unknown.
 - With `--listen`, the catalogue before the present one stays published and served until the next change, with the names of deleted files.
 - A subfolder that cannot be read has its files withdrawn at once, although the server at `--base-url` may still have them. By the code, a passing error such as a lack of descriptors does the same until the next scan.
@@ -25,7 +26,7 @@ These are read from the code.
 
 Four folders changed at random for 150 s among 20 nodes, two with `--listen` and two with `--base-url`, and all with catalogues. Their commands were killed and stopped, their nodes were killed, paused and cut off, and other members restarted.
 Two readers mirrored the catalogues throughout. No fetched file had a wrong hash. After 110 s of calm, each of about 500 hashes was found if a folder had it and not found otherwise, and a mirror equalled each folder.
-That was run once before the fixes, once after most and once after all, with different seeds. It did not judge lookups during the faults, and had no liars.
+That was run once before the fixes, once after most, and four times after all with a third seed. One of those four could not be judged, as the first suspicion above says. It did not judge lookups during the faults, and had no liars.
 
 ## Cases from reports on other software
 
