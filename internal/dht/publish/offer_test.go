@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -70,6 +71,33 @@ func TestMembersWhoseDisksAreSlowAreNotTakenForGone(t *testing.T) {
 		}
 		if t.Logf("a stall of %v took %v", stall, took); !errors.Is(o.Err, want) || took > 3*time.Second {
 			t.Errorf("a stall of %v: %v", stall, o.Err)
+		}
+	}
+}
+
+// A home of 54 is more than chance explains. That does not show which of its members are an attacker's.
+func TestSlowMembersOfADenseHomeAreNotPassedOver(t *testing.T) {
+	const members, extra, slow = 480, 30, 14
+	for seed := range uint64(5) {
+		var placed []*rpctest.Node
+		s := sceneOn(rpctest.New(1+seed), members, func(net *rpctest.Network, point keyspace.Point) []*rpctest.Node {
+			home := keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, members)}
+			placed = net.Scatter(extra, home)
+			return placed
+		})
+		s.behave(placed)
+		all := rpctest.Closest(offering().Key.Point(s.env.Network, 0), slices.Concat(s.holders, placed))
+		for _, node := range all[:slow] {
+			node.Lag = 1500 * time.Millisecond
+		}
+		o := s.publish(offering())
+		if o.Err != nil {
+			t.Errorf("with seed %d: %v", 1+seed, o.Err)
+		}
+		for _, r := range o.Receipts {
+			if place := slices.IndexFunc(all, func(n *rpctest.Node) bool { return n.Key == r.Peer }); place >= keyspace.K {
+				t.Errorf("with seed %d it was saved on the receipt of the member in place %d", 1+seed, place+1)
+			}
 		}
 	}
 }

@@ -64,15 +64,6 @@ func passedOver(members []Replica, point keyspace.Point, size float64,
 	if !signed {
 		return passed, false
 	}
-	inHome := countHome(members, point, size)
-	// More members than chance explains are an attacker's, and must not stop a publish by their silence.
-	// But those who have refused are reachable, whoever runs them.
-	if inHome > byChance {
-		if n := refusers(members); n > maxUnsigned {
-			return float64(n), true
-		}
-		passed *= membership.HomeSize / float64(inHome)
-	}
 	// In a crowd most honest members were not asked. They are there all the same, and a third more by bad luck.
 	if crowded {
 		passed = max(passed, point.To(last).Share()*size*byBadLuck)

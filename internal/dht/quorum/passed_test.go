@@ -60,7 +60,7 @@ func TestThoseWhoMayBeReachableAndCloserThanTheQuorumArePassedOver(t *testing.T)
 	if passed, _ := passedOver(spell(many("r", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false, false); passed != 30 {
 		t.Errorf("far more refused than a home has: %.1f were passed over", passed)
 	}
-	if passed, _ := passedOver(spell(many("1", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false, false); passed != 6 {
+	if passed, _ := passedOver(spell(many("1", 30)+quorum+many("r", 82), 1), 0, networkSize/6, false, false); passed != 30 {
 		t.Errorf("far more were silent than a home has: %.1f were passed over", passed)
 	}
 	if _, signed := passedOver(spell("sssssssrrl1", 1), 0, networkSize, false, false); signed {
