@@ -31,6 +31,7 @@ SIMULATED = $(shell go list ./internal/dht/... ./lab/attack ./lab/check ./lab/pl
 ON_DISK = $(shell go list ./internal/driver ./internal/folder ./internal/host/... ./lab/powercut)
 IN_MEMORY = $(shell findmnt -bno AVAIL,OPTIONS /dev/shm 2>/dev/null | awk '$$1 > 16e9 && !/noexec/ { print "TMPDIR=/dev/shm"; exit }')
 
+BUSY = $(shell go list . ./cmd/...)
 # These wait for minutes, so they start first.
 LONGEST = $(shell go list ./interop ./internal/gateway/web)
 
@@ -56,14 +57,15 @@ PINS ?= 20000
 SCENARIOS ?= $(filter-out world tracker-load gauntlet breakdown-50k library-500k density peak-faults,$(basename $(notdir $(wildcard scenarios/*.toml))))
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build compile test test-real test-simulated test-32-bit js js-build test-seeds api-types release platforms screenshots soak scenarios crowds zones mutants audit history scripts libraries bench bench-busy bench-calls bench-cold bench-tracker surge peak floods full-store million memory nat-matrix peers lint fmt fuzz packages script-packages help
+.PHONY: build compile test test-busy test-real test-simulated test-32-bit js js-build test-seeds api-types release platforms screenshots soak scenarios crowds zones mutants audit history scripts libraries bench bench-busy bench-calls bench-cold bench-tracker surge peak floods full-store million memory nat-matrix peers lint fmt fuzz packages script-packages help
 
 build: ## build the programs into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: export LANTERNWAY_TEST_SEED := $(TEST_SEED)
 test: packages lint compile js $(IPFS) ## lint, then every test, fuzz corpus and CLI script, under the race detector; SEED changes their seeds
-	@$(MAKE) --no-print-directory --keep-going --jobs $(if $(REAL_CORES),3,2) test-32-bit test-real test-simulated
+	@$(MAKE) --no-print-directory test-busy; failed=$$?; \
+	$(MAKE) --no-print-directory --keep-going --jobs $(if $(REAL_CORES),3,2) test-32-bit test-real test-simulated && exit $$failed
 
 # What does not compile fails at once. And with an empty build cache, compiling would compete with the first tests.
 compile:
@@ -71,11 +73,15 @@ compile:
 	GOARCH=386 go list -test -export $(CORE) >/dev/null
 	GOOS=windows go list -export ./cmd/lanternway >/dev/null && sync
 
-# Tests on real sockets and disks mostly wait, and fail if they are starved for seconds. So few of their packages run at
-# once. The simulations fill every core that they get, so they have cores of their own, or on a small machine come last.
+# These run hundreds of real nodes, which miss their deadlines beside anything that fills the cores.
+test-busy:
+	$(IN_MEMORY) go test -race -timeout 30m $(BUSY)
+
+# The other tests on real sockets and disks mostly wait, and fail if they are starved for seconds. So few of their packages
+# run at once. The simulations fill every core that they get, so they have cores of their own, or on a small machine come last.
 test-real:
 	$(ON_REAL_CORES) go test -race -timeout 30m $(ON_DISK)
-	$(IN_MEMORY) $(ON_REAL_CORES) go test -race -timeout 30m -p 4 $(AT_ONCE) $(LONGEST) $(filter-out $(LONGEST) $(SIMULATED) $(ON_DISK),$(shell go list ./...))
+	$(IN_MEMORY) $(ON_REAL_CORES) go test -race -timeout 30m -p 4 $(AT_ONCE) $(LONGEST) $(filter-out $(BUSY) $(LONGEST) $(SIMULATED) $(ON_DISK),$(shell go list ./...))
 	$(IN_MEMORY) $(ON_REAL_CORES) go test -timeout 30m $(AT_ONCE) $(filter-out $(SIMULATED),$(shell go list $(UNRACED)))
 	$(ON_REAL_CORES) go test -C lab/peers ./report
 	$(ON_REAL_CORES) go test -C libp2prouter -race ./...

@@ -102,7 +102,6 @@ func TestNamesThatWaitForAnotherCallAreWritten(t *testing.T) {
 }
 
 func TestANameOutlastsATrimThatComesBeforeItsOffer(t *testing.T) {
-	t.Parallel()
 	n := start(t, Config{Network: NewDevnet()})
 	for round := range 60 { // That is enough for a trim.
 		names := map[Key]string{}
