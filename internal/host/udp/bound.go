@@ -89,7 +89,7 @@ func (b *Bound) Local() (local []netip.AddrPort) {
 			local = append(local, netip.AddrPortFrom(prefix.Addr(), b.Addr().Port()))
 		}
 	}
-	return local
+	return sourceFirst(local, in.Index)
 }
 
 // Serve is [Socket.Serve].

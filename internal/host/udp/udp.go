@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
@@ -77,7 +78,7 @@ func socketOf(conn *net.UDPConn, device int) *Socket {
 // Addr returns where s listens.
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
-// Local returns every address of this machine that s can be reached at.
+// Local returns every address of this machine that s can be reached at. Of those in IPv6, it sends from the first.
 func (s *Socket) Local() (local []netip.AddrPort) {
 	bound := s.Addr()
 	if !bound.Addr().IsUnspecified() {
@@ -88,6 +89,26 @@ func (s *Socket) Local() (local []netip.AddrPort) {
 		if prefix, err := netip.ParsePrefix(a.String()); err == nil {
 			local = append(local, netip.AddrPortFrom(prefix.Addr(), bound.Port()))
 		}
+	}
+	return sourceFirst(local, s.device)
+}
+
+// sourceFirst puts the IPv6 address that the system sends from before the others. After a change of prefix the machine
+// keeps the old one, at which nothing arrives, for hours.
+func sourceFirst(local []netip.AddrPort, device int) []netip.AddrPort {
+	var dialer net.Dialer
+	if device != 0 {
+		dialer.Control = bindTo(device)
+	}
+	conn, err := dialer.Dial("udp6", "[2001:db8::1]:9") // This only looks up a route, and sends nothing.
+	if err != nil {
+		return local
+	}
+	defer conn.Close()
+	source := conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
+	if i := slices.IndexFunc(local, func(a netip.AddrPort) bool { return a.Addr() == source }); i >= 0 {
+		first := slices.IndexFunc(local, func(a netip.AddrPort) bool { return a.Addr().Is6() })
+		local[first], local[i] = local[i], local[first]
 	}
 	return local
 }
