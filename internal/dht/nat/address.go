@@ -11,6 +11,10 @@ const lead = 16
 // happens at every other vote. A move to another port is one such change.
 const splitTurns = 6
 
+// A vote that is still level when scatteredAfter reports have each differed from the one before is one among several
+// true addresses. Where there is only one, it has won long before, even if a third of the voters lie.
+const scatteredAfter = 6 * lead
+
 // A ballot is a running majority vote.
 type ballot[T comparable] struct {
 	believed, leader T
@@ -42,15 +46,40 @@ type Address struct {
 	ip ballot[netip.Addr]
 	// The port has its own vote, since some NATs show a new one to everybody.
 	port ballot[uint16]
+	// pool is the vote on the IP's subnet, for a NAT that has several.
+	pool ballot[netip.Addr]
+	// last is the IP of the latest report. changes counts how often that has changed since an IP has led in full.
+	last    netip.Addr
+	changes uint8
 	// half says that half a vote has been cast by silence.
 	half bool
 }
 
 // Vote takes one peer's report. Voters must be of our choosing.
 func (a *Address) Vote(seen netip.AddrPort) {
-	a.ip.cast(seen.Addr())
+	if seen.Addr() != a.last {
+		a.last, a.changes = seen.Addr(), min(a.changes+1, scatteredAfter)
+	}
+	a.castIP(seen.Addr())
 	a.port.cast(seen.Port())
 }
+
+func (a *Address) castIP(ip netip.Addr) {
+	a.ip.cast(ip)
+	a.pool.cast(poolOf(ip))
+	if a.ip.margin == lead {
+		a.changes = 0
+	}
+}
+
+// poolOf returns the first address of ip's /24 or /64.
+func poolOf(ip netip.Addr) netip.Addr {
+	subnet, _ := ip.Prefix(min(ip.BitLen()-8, 64)) // The length fits.
+	return subnet.Addr()
+}
+
+// Scattered reports whether so many IPs are reported that none will win.
+func (a *Address) Scattered() bool { return a.changes == scatteredAfter && a.ip.margin <= 1 }
 
 // Abstain takes a voter that was silent, which is half a vote for the address that stands, if any does. So
 // it takes over a third of all who are drawn to move a peer, and liars cannot once the honest have died.
@@ -59,7 +88,8 @@ func (a *Address) Abstain(standing netip.AddrPort) {
 		return
 	}
 	// A port of 0 only says that the vote was split, which silence itself may have caused.
-	if a.ip.cast(standing.Addr()); standing.Port() != 0 {
+	a.castIP(standing.Addr())
+	if standing.Port() != 0 {
 		a.port.cast(standing.Port())
 	}
 }

@@ -25,7 +25,7 @@ type appeal struct {
 // appealed reports whether a move must wait for an appeal, and begins one if so. None is needed where the zone is
 // everyone, or once the address is abandoned. Surveys go by IPv4 if that works, so they can then speak only for that.
 func (m *Monitor) appealed(f *family) bool {
-	abandoned := !f.doubted.IsZero() && m.env.Since(f.doubted) > abandonedAfter
+	abandoned := f.isAbandoned(m.env.Now())
 	surveyed := f.ip == wire.IPv4 || !m.ep.Families.Working[wire.IPv4]
 	if m.Survey == nil || !f.open || !f.public.IsValid() || abandoned || !surveyed || membership.NarrowestZone(m.members.Size()) == 0 {
 		return false

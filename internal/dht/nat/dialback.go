@@ -36,6 +36,10 @@ type dialBack struct {
 	// proven says that a stranger has got in at this address. entered is when one last seemed to, and opened when the verdict came.
 	proven          bool
 	entered, opened time.Time
+	// provenAt is when one last surely did, in this life.
+	provenAt time.Time
+	// failures speak against a proof that has aged.
+	failures []failure
 	// missed counts the strangers who have failed to since then, the last of them at missedAt.
 	missed   int
 	missedAt time.Time
@@ -67,6 +71,11 @@ func (m *Monitor) door(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr(), 0)
 }
 
+// isStranger reports whether a datagram from addr gets in only if the port is open to all.
+func (m *Monitor) isStranger(addr netip.AddrPort) bool {
+	return !m.acquaintances.Has(m.door(addr)) && !m.skipsFirewall(addr)
+}
+
 // Visited takes an authentic request. One from a stranger spares an open peer its next probe. It does not
 // open a shut one, whose NAT may remember an earlier life's peers, unless there is nobody to probe through.
 func (m *Monitor) Visited(q *rpc.Inquiry) {
@@ -78,12 +87,15 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 	if f.visited = m.env.Now(); q.To == f.public {
 		f.doubted = time.Time{}
 	}
+	if m.skipsFirewall(q.Addr) {
+		return
+	}
 	if k, ok := q.Body.(*wire.Knock); ok {
 		i := slices.IndexFunc(f.expected, func(e knock) bool { return e.nonce == k.Nonce })
 		switch {
 		case i < 0:
 		case stranger:
-			m.enter(f)
+			m.enter(f, q.Addr)
 		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr):
 			f.barred = 0
 			if !m.inDoubt(f) {
@@ -94,7 +106,7 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 	}
 	first := m.members.Zone.Len() <= 1 && m.members.Knows(m.env.Self.Position) && len(m.book.Seeds(1)) == 0
 	if stranger && (f.open || first || m.inDoubt(f)) {
-		m.enter(f)
+		m.enter(f, q.Addr)
 	}
 	if first && !slices.Contains(m.visitors, q.Asker()) {
 		// Later visitors only take the places of earlier ones, who may have left, and cause no poll.
@@ -106,10 +118,14 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 }
 
 // enter takes a stranger who has got in. That is no proof while the NAT may remember whom an earlier life sent to.
-func (m *Monitor) enter(f *family) {
-	f.entered, f.missed = m.env.Now(), 0
-	if !f.proven && !f.entered.Before(m.forgotten) {
-		if f.proven = true; f.open {
+// Nor is a housemate, whose word does only while the community lives at home.
+func (m *Monitor) enter(f *family, from netip.AddrPort) {
+	f.entered, f.missed, f.failures = m.env.Now(), 0, nil
+	housemate := !m.env.Rules.Private && m.sharesLine(from, siteBits)
+	if !housemate && !f.entered.Before(m.forgotten) {
+		news := !f.proven
+		f.proven, f.provenAt = true, f.entered
+		if news && f.open {
 			m.save(f)
 		}
 	}
@@ -138,6 +154,9 @@ func (m *Monitor) setOpen(f *family, open bool) {
 
 // probe makes a round of probes if one is due. It waits for the zone's list, which has the strangers.
 func (m *Monitor) probe(f *family) {
+	if m.restsOnHousemates(f) {
+		m.setOpen(f, false)
+	}
 	overdue := m.amongClients(f) && f.due.Sub(m.env.Now()) > 2*desertedProbeGap
 	if (m.env.Now().Before(f.due) && !overdue) || !m.members.Knows(m.env.Self.Position) {
 		return
@@ -152,34 +171,42 @@ func (m *Monitor) probe(f *family) {
 		gap = min(gap, shutProbeGap)
 	}
 	f.expected, f.due = nil, m.env.Now().Add(wait+gap)
-	due, answered, missed := f.due, 0, 0
+	began, due, answered := m.env.Now(), f.due, 0
+	var missed []failure
 	for range probes * gap / f.backoff {
 		helper, via, stranger, ok := m.knockers(f)
 		if !ok {
 			break
 		}
+		if m.skipsFirewall(helper.Addr) {
+			continue
+		}
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
-		// A doubt rests on acquaintances getting in too, so some probes go on testing that.
-		byClient := m.unproven(f) && (!m.inDoubt(f) || m.env.Rand.IntN(2) == 0)
+		byClient := m.asksForClient(f)
 		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient}
 		m.ep.Call(m.ep.TableJob(), helper, probe, wait, func(reply *wire.Packet) {
-			// A helper who disagrees about the time has not tried.
-			if refusal, refused := rpc.BodyOf[*wire.Refusal](reply); reply != nil && !(refused && refusal.Reason == wire.BadClock) {
+			refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
+			probed, passedOn := rpc.BodyOf[*wire.Probed](reply)
+			switch {
+			case reply == nil:
+			case refused && refusal.Reason == wire.BadClock: // A helper who disagrees about the time has not tried.
+			case passedOn && f.proven: // All helpers may have named the same client.
+			default:
 				answered++
 			}
 			if _, knocks := rpc.BodyOf[*wire.Pong](reply); knocks && !stranger {
 				f.barred++
 			}
 			// If that client's knock comes, we have our proof, and this counts for nothing.
-			if probed, ok := rpc.BodyOf[*wire.Probed](reply); ok && probe.Visitor && !m.acquaintances.Has(m.door(probed.Knocker)) {
-				missed++
+			if passedOn && probe.Visitor && m.isStranger(probed.Knocker) {
+				missed = append(missed, failure{helper.Position, probed.Knocker, began})
 			}
 		})
 	}
 	m.env.After(wait, func() {
-		if missed > 0 {
-			m.miss(f, missed)
+		if len(missed) > 0 && f.entered.Before(began) {
+			m.miss(f, len(missed), missed...)
 		}
 		if !f.open && f.barred >= probes {
 			f.missed = 0 // The port is shut to all, so the strangers' failures say nothing of a filter by host.
@@ -222,7 +249,7 @@ func (m *Monitor) knockers(f *family) (helper wire.Contact, via keyspace.Point, 
 		return helper, helper.Position, false, ok
 	}
 	for i := 0; i < probes && !f.open; i++ {
-		if c, ok := draw(); ok && m.door(c.Addr) != m.door(helper.Addr) && !m.acquaintances.Has(m.door(c.Addr)) {
+		if c, ok := draw(); ok && m.door(c.Addr) != m.door(helper.Addr) && m.isStranger(c.Addr) {
 			return helper, c.Position, true, true
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // Local is what the machine's own addresses say about the IP versions that it has.
 type Local struct {
-	// Both are by IP version. public is one address that needs no NAT, if there is any.
+	// Both are by IP version. public is the first address that needs no NAT, which the machine sends from.
 	routed [2]bool
 	public [2]netip.AddrPort
 	all    []netip.AddrPort
@@ -34,5 +34,16 @@ func NewLocal(addresses []netip.AddrPort, public func(netip.AddrPort) bool) Loca
 // Routed reports whether the machine has an address of version v to reach others from.
 func (l *Local) Routed(v wire.IP) bool { return l.routed[v] }
 
-// Has reports whether addr is one of the machine's own.
-func (l *Local) Has(addr netip.AddrPort) bool { return slices.Contains(l.all, addr) }
+// Has reports whether ip is one of the machine's own.
+func (l *Local) Has(ip netip.Addr) bool {
+	return slices.ContainsFunc(l.all, func(own netip.AddrPort) bool { return own.Addr() == ip })
+}
+
+// hasLeft reports whether the machine had ip before, and has lost it or no longer sends from it.
+func (l *Local) hasLeft(ip netip.Addr, before *Local) bool {
+	v := wire.IPOf(netip.AddrPortFrom(ip, 0))
+	if before.public[v].Addr() == ip {
+		return l.public[v].Addr() != ip
+	}
+	return before.Has(ip) && !l.Has(ip)
+}

@@ -20,7 +20,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -89,6 +88,8 @@ type family struct {
 	votes Address
 	// public is the address that last won the vote. It stands while the vote is split.
 	public netip.AddrPort
+	// gone says that the last address was seen to be dead, and pooled that public is only one of a NAT's pool.
+	gone, pooled bool
 	// doubted is when a reply first showed another address, if no datagram has come for public since.
 	doubted time.Time
 	// inquiries is nil until inquire is called, which it seldom is.
@@ -124,13 +125,13 @@ func (f *family) inquire() *inquiries {
 // abandoned takes the address that a datagram was sent to, and reports whether for some time all have
 // been sent to others than the standing one. So one honest peer is enough to hold it against any number of liars.
 func (f *family) abandoned(now time.Time, to netip.AddrPort) bool {
-	switch {
-	case !f.public.IsValid() || to == f.public || f.public.Port() == 0 && to.Addr() == f.public.Addr():
+	switch anyPort := f.public.Port() == 0; {
+	case !f.public.IsValid(), to == f.public, anyPort && f.isAt(to.Addr()):
 		f.doubted = time.Time{}
 	case f.doubted.IsZero():
 		f.doubted = now
 	}
-	return !f.doubted.IsZero() && now.Sub(f.doubted) > abandonedAfter
+	return f.isAbandoned(now)
 }
 
 // NewMonitor starts polling. local are the machine's own addresses.
@@ -196,37 +197,6 @@ func (m *Monitor) Open() (addrs [2]netip.AddrPort) {
 	return addrs
 }
 
-// maxCounted bounds the work of AtHome, which is done for each packet from the home.
-const maxCounted = 10 * membership.HomeSize
-
-// AtHome reports whether addr is behind the peer's own line: its public IPv4 address, or in one of its /64s.
-// A community that mostly lives there needs no line, nor do enough members to save a record, so for those nothing is.
-func (m *Monitor) AtHome(addr netip.AddrPort) bool {
-	if !m.sharesLine(addr) {
-		return false
-	}
-	here, elsewhere := 0, 0
-	for _, roster := range []*membership.Roster{&m.members.Zone.Roster, &m.members.Lapsed} {
-		for e := range roster.In(keyspace.All) {
-			if addrs := e.Addrs(); slices.ContainsFunc(addrs[:], m.sharesLine) {
-				here++
-			} else if elsewhere++; elsewhere > maxCounted {
-				return here < record.Quorum
-			}
-		}
-	}
-	return here < record.Quorum && elsewhere >= here && elsewhere > 0
-}
-
-func (m *Monitor) sharesLine(addr netip.AddrPort) bool {
-	if m.ep.Detoured(addr) {
-		return true
-	}
-	line, err := addr.Addr().Prefix(min(addr.Addr().BitLen(), 64))
-	ours := func(own netip.AddrPort) bool { return line.Contains(own.Addr()) }
-	return err == nil && (ours(m.families[wire.IPOf(addr)].public) || slices.ContainsFunc(m.local.all, ours))
-}
-
 // Learning reports whether the gauge still needs polls. The seeds that are polled before
 // the lists are there do not count, since they are the peers that were quickest to answer.
 func (m *Monitor) Learning() bool {
@@ -238,13 +208,13 @@ func (m *Monitor) Machine() []netip.AddrPort { return m.local.all }
 
 // SetLocal takes the machine's new addresses, or a port that a router has agreed to forward.
 func (m *Monitor) SetLocal(local []netip.AddrPort) {
+	before := m.local
 	m.setLocal(local)
 	for i := range m.families {
 		f := &m.families[i]
-		f.missed = 0 // Those strangers came before the change.
-		if f.restart(); !m.ep.Families.Usable[f.ip] {
-			m.giveUp(f)
-		}
+		f.missed, f.failures = 0, nil // Those strangers came before the change.
+		f.restart()
+		m.followMachine(f, &before)
 	}
 	m.Check()
 }
@@ -427,6 +397,9 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet, absta
 // vote takes one report of the peer's address, and reports whether that has changed it.
 func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
 	f.votes.Vote(reported)
+	if f.votes.Scattered() {
+		return m.followPool(f, reported.Addr())
+	}
 	seen := f.votes.Get()
 	if !seen.Addr().IsValid() || seen == f.public || f.votes.Unsure() || m.appealed(f) {
 		return false
@@ -438,10 +411,9 @@ func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
 func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 	m.env.Inform("this node's public address is known", "address", seen)
 	if f.public.IsValid() {
-		// The verdict stands until probes overturn it. Liars can withhold every knock, and the address that is listed is dead in any case.
-		f.dialBack = dialBack{open: f.open, saved: f.saved, opened: m.env.Now()}
+		f.forgetProof(m.env.Now())
 	}
-	f.public, f.doubted = seen, time.Time{}
+	f.public, f.pooled, f.doubted = seen, f.votes.Scattered(), time.Time{}
 	f.restart()
 	m.save(f)
 	m.Changed()
@@ -549,7 +521,7 @@ func (m *Monitor) Assume(addr netip.AddrPort, open bool, roundTrip func(wire.Con
 	f.votes.Assume(addr)
 	m.Clocks.AssumeAgreed()
 	f.public, f.open, f.proven, m.ep.Families.Working[f.ip] = addr, open, open, true
-	f.backoff, f.due = maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
+	f.provenAt, f.backoff, f.due = m.env.Now(), maxProbeGap, m.env.Now().Add(m.env.Jitter(maxProbeGap/2))
 	for ; m.drawn < rpc.History; m.drawn++ {
 		var took time.Duration
 		voter, answers := m.voter(f.ip)

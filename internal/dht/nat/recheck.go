@@ -48,7 +48,7 @@ func (m *Monitor) sighted(f *family, voter wire.Contact, sent time.Time, reply *
 	counts := m.env.Rules.Allows(voter.Addr) && m.env.Rules.Allows(reply.To) && !m.ep.Liar(reply.Position)
 	switch r := &f.inquire().recheck; {
 	case !counts || !f.isRechecking() || sent.Before(r.since):
-	case reply.To.Addr() == r.ip:
+	case f.isAt(reply.To.Addr()):
 		r.score++
 	default:
 		r.score = max(r.score-1, -lead)

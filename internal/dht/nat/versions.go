@@ -49,18 +49,19 @@ func (m *Monitor) giveUpIfDead(f *family) {
 	unheard := f.unanswered >= shutAfter && m.env.Since(f.visited) > abandonedAfter
 	if f.public.IsValid() && unheard && m.ep.Gauge.ResponseRate() >= 0.5 {
 		m.env.Warn("peers answer in one IP version only, so this node gives up its address in the other", "address", f.public)
-		m.giveUp(f)
+		m.giveUp(f, true)
 	}
 }
 
-// giveUp forgets all about an IP version, until a peer answers in it again.
-func (m *Monitor) giveUp(f *family) {
+// giveUp forgets all about an IP version, until a peer answers in it again. Unless the address is gone, the records
+// that have it stand.
+func (m *Monitor) giveUp(f *family, gone bool) {
 	if !f.public.IsValid() {
 		return
 	}
 	f.open = false
 	m.save(f)
-	*f = family{ip: f.ip, worksElsewhere: f.worksElsewhere}
+	*f = family{ip: f.ip, gone: gone, worksElsewhere: f.worksElsewhere}
 	m.ep.Families.Working[f.ip] = false
 	m.Changed()
 }
@@ -78,8 +79,8 @@ func (m *Monitor) pioneer(f *family) {
 	member, silent := other.open, !working[f.ip] && working[other.ip]
 	if f.public.IsValid() && silent && m.rare(f) {
 		groundless := f.open && !f.proven && !member
-		if !m.local.Has(f.public) || groundless || m.isApart(f, f.public) {
-			m.giveUp(f)
+		if f.public != local || groundless || m.isApart(f, f.public) {
+			m.giveUp(f, true)
 		}
 	}
 	if f.public.IsValid() || !member || !m.rare(f) {
