@@ -216,3 +216,41 @@ func (s *stage) toldAt(a netip.AddrPort) bool {
 	where, _ := s.owner.publisher.Owns(record.AddressOf(s.owner.contact.Key))
 	return !where.Record.IsZero() && where.Record.IPs()[0] == a
 }
+
+func TestALeaseThatIsKnownOnlyFromHoldersDoesNotKeepItsNodeAtAnOldAddress(t *testing.T) {
+	s := newStage(t)
+	n := s.owner
+	n.save(renewed(0))
+	backup := n.backup()
+	n.lease(content(0), record.Router, leaseAt(1, 12*time.Hour))
+	n.w.run(time.Minute)
+	n.restartOn(backup)
+	n.w.run(5 * time.Minute)
+	if row := n.publisher.Row(content(0)); len(row.Word(record.Router).Offers) == 0 {
+		t.Fatal("it has not learned of the lease")
+	}
+	n.contact.Addr = netip.MustParseAddrPort("10.9.9.8:7500")
+	if n.w.run(2 * time.Minute); !s.toldAt(n.contact.Addr) || n.recordOf(content(0)).IPs()[0] != n.contact.Addr {
+		t.Errorf("it tells readers of %v", n.publisher.PublicIPs())
+	}
+}
+
+func TestAMoveIsToldAtOnceWhenTheLeasesArePermittedThere(t *testing.T) {
+	s := newStage(t)
+	lease, moved := leaseAt(1, time.Hour), netip.MustParseAddrPort("10.9.9.8:7500")
+	lease.Source = "client"
+	s.owner.permit("client", s.owner.contact.Addr.Addr())
+	s.owner.lease(content(0), record.Router, lease)
+	s.settles(soon, 1)
+
+	s.owner.contact.Addr = moved
+	s.owner.RecheckAddresses(s.now)
+	s.run(10 * time.Second)
+	if s.owner.PublicAddresses()[0].IP != moved.Addr() || s.toldAt(moved) {
+		t.Fatal("the node has not noticed its move, or has told of it beside an undecided lease")
+	}
+	s.owner.permit("client", moved.Addr())
+	if s.run(4 * time.Second); !s.toldAt(moved) {
+		t.Error("the new address is still withheld")
+	}
+}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +33,11 @@ type Setting struct {
 	// Ahead is how far that is ahead of its peers' time.
 	Ahead time.Duration
 	// IPs are zero while the owner does not know its address.
-	IPs         record.IPs
+	IPs record.IPs
+	// Actual, if set, is where the owner is. IPs are older ones while it keeps that from readers.
+	Actual record.IPs
+	// MayBeAt, if set, reports whether the owner may still have an IP in a version in which it knows of none.
+	MayBeAt     func(netip.Addr) bool
 	MaxLifetime time.Duration
 	// Confirmed says that no holder has an offer of the user's that the row lacks, not even beyond a partition.
 	Confirmed bool
@@ -50,6 +56,22 @@ func (s Setting) Behind() time.Duration { return max(-s.Ahead, 0) }
 // EndOf returns when a lifetime that begins now is over, both for the owner and for its readers.
 func (s Setting) EndOf(lifetime time.Duration) time.Time { return s.Now.Add(s.Behind() + lifetime) }
 
+// IPsFor returns those by which to judge whether a version is still true. An address that is merely unknown is most
+// likely what it was. It is not signed again, since the owner may by now have a reason to hide it.
+func (s Setting) IPsFor(version record.Record) record.IPs {
+	if s.IPs == (record.IPs{}) {
+		return version.IPs()
+	}
+	ips := s.IPs
+	for v, signed := range version.IPs() {
+		unknown := signed.IsValid() && !ips[v].IsValid()
+		if unknown && s.MayBeAt != nil && s.MayBeAt(signed.Addr()) {
+			ips[v] = signed
+		}
+	}
+	return ips
+}
+
 // PermitOf returns whether the leases of any source may be published.
 func (s Setting) PermitOf(source string) Permit {
 	switch {
@@ -58,7 +80,7 @@ func (s Setting) PermitOf(source string) Permit {
 	case source == setAside:
 		return Suspended
 	case strings.HasPrefix(source, learnedAt) && source != Unplaced:
-		return learnedPermit(source, s.IPs)
+		return learnedPermit(source, cmp.Or(s.Actual, s.IPs))
 	}
 	return s.Permit(source)
 }

@@ -102,16 +102,21 @@ func (r *Row) needsAnother(s Setting) bool {
 	case r.Stage == Signed && r.unbegun():
 		return true
 	}
-	ips := s.IPs
-	if ips == (record.IPs{}) {
-		ips = v.IPs() // The owner has just started, and is most likely where it was.
-	}
 	claims := r.Claims(s)
-	addresses := ips.FillAll(claims)
+	addresses := s.IPsFor(v).FillAll(claims)
 	if v.Withdrawn() {
 		return len(addresses) > 0 || s.IPs == record.IPs{}
 	}
 	return !v.Edits().Cover(r.edits()) || !sameAddresses(addresses, v.Addresses()) || endsEarly(v, claims)
+}
+
+// LacksOnlyIPs reports whether all that the version offers is still offered, so that nobody has asked to end it.
+func (r *Row) LacksOnlyIPs(s Setting) bool {
+	v := r.Version
+	if v.IsZero() || v.Withdrawn() || r.Stage == Outdated {
+		return false
+	}
+	return len(without(v.Addresses(), v.IPs().FillAll(r.Claims(s)))) == 0
 }
 
 // endsEarly reports whether readers would leave out a lease of v's while that is live, although it has been put off.

@@ -201,7 +201,7 @@ func (a *attempt) stale() bool {
 		return false
 	}
 	s := a.p.settingFor(a.entry)
-	return !a.record.Live(s.EndOf(0)) || (s.IPs != record.IPs{} && !a.record.IsAt(s.IPs))
+	return !a.record.Live(s.EndOf(0)) || !a.record.IsAt(s.IPsFor(a.record))
 }
 
 // recall notes a version that a holder says we signed, and reports whether we did.
@@ -246,14 +246,15 @@ func (a *attempt) sign() {
 }
 
 // checkAddresses fails if there is something to offer and no address to offer it at. The backlog goes on all the same
-// if the peer knows where it is and readers may get an earlier version, since that must then be ended.
+// if readers may get something that has been taken back or is not permitted, since that must be ended.
 func (a *attempt) checkAddresses(s ledger.Setting) error {
 	claims := a.claims(s)
 	if !record.NeedIPs(claims) || len(s.IPs.FillAll(claims)) > 0 {
 		return nil
 	}
 	e := a.entry
-	mustEnd := s.Now.UnixMilli() < e.Ends && (s.IPs != record.IPs{} || e.Exposed(s)) && e.key.Kind == record.Provider
+	takenBack := s.IPs != record.IPs{} && !e.LacksOnlyIPs(s)
+	mustEnd := s.Now.UnixMilli() < e.Ends && (takenBack || e.Exposed(s)) && e.key.Kind == record.Provider
 	if a.call == 0 && mustEnd {
 		return nil
 	}

@@ -66,6 +66,8 @@ type Needs struct {
 	Lists func(keyspace.Point) bool
 	// Addresses returns how others see the peer.
 	Addresses func() []netip.AddrPort
+	// MayBeAt is as in a [ledger.Setting].
+	MayBeAt func(netip.Addr) bool
 	// AddressInDoubt reports whether the latest replies were sent to another address than those.
 	AddressInDoubt func() bool
 	// ClockAhead returns how far the peer's clock is ahead of most others'.
@@ -103,6 +105,8 @@ type Publisher struct {
 	renewing int
 	// lastExposed is when readers were last found to be getting a lease that is not permitted. See PublicIPs.
 	lastExposed time.Time
+	// exposedBy are the sources that may have brought that about, for as long as it matters.
+	exposedBy []string
 	// heldBack says that a row has been considered without a new IP, and must be again once that may be told.
 	heldBack bool
 	auditor  auditor
@@ -259,7 +263,7 @@ func (p *Publisher) setting() ledger.Setting {
 	agreed, _ := p.env.AgreedNow()
 	return ledger.Setting{
 		Now: now, Ahead: now.Sub(agreed), IPs: ips, MaxLifetime: p.env.Rules.MaxLifetime, Permit: permit,
-		ConfirmedFrom: p.afresh.from(agreed),
+		ConfirmedFrom: p.afresh.from(agreed), MayBeAt: p.MayBeAt,
 	}
 }
 

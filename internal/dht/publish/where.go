@@ -19,11 +19,12 @@ const readersFinish = 12*time.Second + rpc.Tick
 // PublicIPs returns what the peer may tell readers of where it is.
 //
 // Every record leads to its owner's address. So while readers may be getting a lease that is not permitted, as when a
-// VPN has dropped, the peer tells of no IP that it has not told of before.
+// VPN has dropped, the peer tells of no IP that it has not told of before. That ends at once if all those leases are
+// then permitted where it is, as after an ordinary move.
 func (p *Publisher) PublicIPs() record.IPs {
 	s := p.setting()
 	p.noteExposure(s)
-	if since := s.Now.Sub(p.lastExposed); since < 0 || since >= readersFinish {
+	if !slices.ContainsFunc(p.exposedBy, func(source string) bool { return s.PermitOf(source) != ledger.Permitted }) {
 		return s.IPs
 	}
 	var told record.IPs
@@ -40,8 +41,11 @@ func (p *Publisher) PublicIPs() record.IPs {
 
 // noteExposure runs at each tick, and also when a permit changes, since a withdrawal may be over before the next tick.
 func (p *Publisher) noteExposure(s ledger.Setting) {
+	if since := s.Now.Sub(p.lastExposed); since < 0 || since >= readersFinish {
+		p.exposedBy = nil
+	}
 	if p.exposed(s) {
-		p.lastExposed = s.Now
+		p.lastExposed, p.exposedBy = s.Now, withAll(p.exposedBy, p.shelf.shown)
 	}
 }
 
@@ -82,7 +86,7 @@ func (p *Publisher) settingFor(e *entry) ledger.Setting {
 	s.Confirmed = e.key.Kind != record.Provider || (e.confirmation < unconfirmed && p.hearsNetwork())
 	s.CopiedAt = p.copiedAt(e)
 	own := s.IPs
-	s.IPs = p.PublicIPs()
+	s.IPs, s.Actual = p.PublicIPs(), own
 	p.heldBack = p.heldBack || s.IPs != own
 	if e.key.Kind != record.Address && p.misleads(own) {
 		// When a VPN has come up, the address record still has the home's IP. A lease that is not yet shown waits for it.
