@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/xml"
 	"fmt"
@@ -22,6 +23,8 @@ type device struct {
 
 	mu     sync.Mutex
 	leases map[string]string
+	// client is whom it names in every mapping, if that is not the node's IP.
+	client string
 }
 
 func (d *device) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -61,7 +64,7 @@ func (d *device) perform(action, port, lease string) (values string, code refusa
 	case "GetStatusInfo":
 		values = "<NewConnectionStatus>" + d.status + "</NewConnectionStatus>"
 	case "GetSpecificPortMappingEntry":
-		values = "<NewInternalClient>127.0.0.1</NewInternalClient><NewInternalPort>7500</NewInternalPort>"
+		values = "<NewInternalClient>" + cmp.Or(d.client, "127.0.0.1") + "</NewInternalClient><NewInternalPort>7500</NewInternalPort>"
 		if !exists {
 			code = noSuchEntry
 		}
@@ -194,6 +197,38 @@ func TestARouterThatTakesARenewalForAConflictKeepsOneMapping(t *testing.T) {
 		if got, _ := mapperFor(r).ensure(t.Context()); got.External.Port() != 7500 || d.mappings() != "[7500:3600]" {
 			t.Errorf("got %+v, and the router has %s", got, d.mappings())
 		}
+	}
+}
+
+func TestARouterThatNamesTheMachineByItsHostNameKeepsOneMapping(t *testing.T) {
+	t.Parallel()
+	d := &device{ip: "198.18.0.1", client: "desktop.lan", refuse: func(_, _ string, exists bool) refusal {
+		if exists {
+			return portTaken
+		}
+		return 0
+	}}
+	m := mapperFor(withDevices(t, "Device:1", d))
+	for range 3 {
+		if got, _ := m.ensure(t.Context()); got.External.Port() != 7500 || d.mappings() != "[7500:3600]" {
+			t.Errorf("got %+v, and the router has %s", got, d.mappings())
+		}
+	}
+	if m.giveBack(); d.mappings() != "[]" {
+		t.Errorf("%s was left behind", d.mappings())
+	}
+}
+
+func TestAStopLeavesTheMappingOfAMachineThatHasTakenThePort(t *testing.T) {
+	t.Parallel()
+	d := &device{ip: "198.18.0.1"}
+	m := mapperFor(withDevices(t, "Device:1", d))
+	m.ensure(t.Context())
+	d.mu.Lock()
+	d.client = "192.168.1.3"
+	d.mu.Unlock()
+	if m.giveBack(); d.mappings() != "[7500:3600]" {
+		t.Errorf("the router has %s", d.mappings())
 	}
 }
 

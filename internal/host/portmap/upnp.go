@@ -32,6 +32,8 @@ type upnp struct {
 	renewed   time.Time
 	// ownTaken says that another mapping has the node's own port. Peers see the node at that one, so it is taken back when it is free.
 	ownTaken bool
+	// called is how the router has named this machine in a mapping that it had just made. That may be a host name.
+	called string
 }
 
 func (*upnp) String() string { return "UPnP" }
@@ -77,10 +79,29 @@ type entry struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
 
 func (u *upnp) entry() *entry { return &entry{"", decimal(u.external), u.transport()} }
 
+// A target is where a mapping leads.
+type target struct{ NewInternalClient, NewInternalPort string }
+
+func (u *upnp) look(ctx context.Context) (to target, err error) {
+	err = u.service.call(ctx, "GetSpecificPortMappingEntry", u.entry(), &to)
+	return to, err
+}
+
+func (u *upnp) isHere(to target) bool {
+	return to.NewInternalClient == u.self.String() || (u.called != "" && to.NewInternalClient == u.called)
+}
+
 func (u *upnp) mapped(ctx context.Context) bool {
-	var to struct{ NewInternalClient, NewInternalPort string }
-	err := u.service.call(ctx, "GetSpecificPortMappingEntry", u.entry(), &to)
-	return err == nil && to.NewInternalClient == u.self.String() && to.NewInternalPort == decimal(u.port)
+	to, err := u.look(ctx)
+	return err == nil && u.isHere(to) && to.NewInternalPort == decimal(u.port)
+}
+
+// learnName follows a mapping that the router has granted.
+func (u *upnp) learnName(ctx context.Context) {
+	to, err := u.look(ctx)
+	if _, notIP := netip.ParseAddr(to.NewInternalClient); err == nil && notIP != nil {
+		u.called = to.NewInternalClient
+	}
 }
 
 // lookAtOwnPort succeeds if the router has a mapping at the node's own port, for anyone.
@@ -93,6 +114,9 @@ func (u *upnp) add(ctx context.Context) (err error) {
 	last := u.external
 	for range 1 + otherPorts {
 		err = u.addWithAnyLease(ctx)
+		if err == nil {
+			u.learnName(ctx)
+		}
 		// Some routers take the renewal of a mapping for a conflict with it.
 		if err == nil || (unavailable(err) && u.mapped(ctx)) {
 			u.renewed = time.Now().Round(0) // The lease runs on while this machine sleeps.
@@ -139,7 +163,12 @@ func (u *upnp) addFor(ctx context.Context, lifetime time.Duration) error {
 	}, nil)
 }
 
+// remove leaves alone a mapping that leads to another machine, which may have taken the port after a restart of
+// the router. Not every router can be asked that.
 func (u *upnp) remove(ctx context.Context) error {
+	if to, err := u.look(ctx); err == nil && to.NewInternalClient != "" && !u.isHere(to) {
+		return nil
+	}
 	return u.service.call(ctx, "DeletePortMapping", u.entry(), nil)
 }
 
