@@ -151,3 +151,15 @@ func TestAReplayDoesNotTakeBackAMoveAfterManyOtherChecks(t *testing.T) {
 		t.Error("the reader has gone back to the old address")
 	}
 }
+
+func TestALateHeartbeatDoesNotReplaceANewerOne(t *testing.T) {
+	s := newScene(300, 0, false)
+	last := s.move()
+	s.Advance(4 * time.Second)
+	for _, witness := range s.members[:2*Witnesses] {
+		s.owner.Endpoint.Tell(wire.ForTable, witness.Contact, &wire.Beat{Heartbeat: last})
+	}
+	if s.Advance(time.Second); s.locate() != newHome {
+		t.Error("the reader gets the old address")
+	}
+}

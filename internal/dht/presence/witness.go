@@ -44,7 +44,7 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 	if !w.near(q.Position) || w.watched[q.Sender] == nil && !w.env.HasWorked(q.From()) {
 		return
 	}
-	if peer := w.watch(q.Sender); peer != nil {
+	if peer := w.watch(q.Sender); peer != nil && !w.isLate(m.Heartbeat, peer) {
 		_, listed := w.members.Get(q.Position)
 		peer.unlisted, peer.position = !listed, q.Position
 		peer.heartbeat, peer.heard, peer.from = m.Heartbeat.Pack(), w.env.Now(), q.Addr
@@ -52,6 +52,17 @@ func (w *Witness) ServeBeat(q *rpc.Inquiry, m *wire.Beat) {
 			peer.heartbeat = wire.PackedHeartbeat(w.Intern(string(peer.heartbeat)))
 		}
 	}
+}
+
+// isLate reports whether a heartbeat is a copy of the one that is held, or older. One that a fast clock has dated ahead
+// keeps out no other.
+func (w *Witness) isLate(beat wire.Heartbeat, peer *watched) bool {
+	if peer.heartbeat == "" {
+		return false
+	}
+	held := peer.heartbeat.Unpack()
+	isOlder := beat.At.Before(held.At) || beat.Signature == held.Signature
+	return isOlder && held.At.Sub(agreedNow(w.env)) <= clockError
 }
 
 // ServeWho names the witnesses of a position, or a few of them.
