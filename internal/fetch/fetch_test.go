@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/network"
@@ -402,4 +404,65 @@ func TestADownloadThroughAProxyGoesNeitherAroundItNorInward(t *testing.T) {
 			t.Errorf("%s failed with %v", at, result.Failures)
 		}
 	}
+}
+
+func TestAPageAboutADeadLinkDoesNotEraseThePart(t *testing.T) {
+	s := newScene(t)
+	s.from(givingHalf(content, false))
+	result, err := s.from(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>This domain is for sale") })
+	if !errors.Is(err, ErrNoneDelivered) || result.Size != int64(len(content)/2) {
+		t.Errorf("it ended with %v, and has kept %d bytes", err, result.Size)
+	}
+}
+
+func TestAProviderIsNotDroppedHoweverOftenItIsOutpaced(t *testing.T) {
+	s := newScene(t)
+	p, err := openPart(t.Context(), s.Target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.abandon()
+	d := &download{Client: s.Client, Target: s.Target, ctx: t.Context(), part: p, reports: make(chan func())}
+	c := &candidate{Source: serve(t, givingHalf(content, true))}
+	for range 20 {
+		a, err := d.request(t.Context(), c.Source, 0, p.room())
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.write(c, a)
+		a.cancel(errOutpaced)
+		(<-d.reports)()
+	}
+	if len(d.result.Failures) > 0 {
+		t.Errorf("it is dropped: %v", d.result.Failures[0])
+	}
+}
+
+func TestOnlyTimeInWhichADownloadRunsCountsAsAStall(t *testing.T) {
+	s := newScene(t)
+	synctest.Test(t, func(t *testing.T) {
+		p, err := openPart(t.Context(), s.Target)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.abandon()
+		d := &download{Client: s.Client, Target: s.Target, ctx: t.Context(), part: p, reports: make(chan func(), 1)}
+		body, _ := io.Pipe()
+		a := &answer{body: body, size: 1, left: 1, sized: true}
+		a.ctx, a.cancel = context.WithCancelCause(t.Context())
+		d.write(new(candidate), a)
+		time.Sleep(2 * stallTime) // The process is paused.
+		if d.look(); a.ctx.Err() != nil {
+			t.Error("the provider is dropped at the first look")
+		}
+		for range stallTime / pace {
+			time.Sleep(pace)
+			d.look()
+		}
+		if a.ctx.Err() == nil {
+			t.Error("a provider that sends nothing is kept")
+		}
+		body.Close()
+		d.helpers.Wait()
+	})
 }
