@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"path"
 	"slices"
@@ -12,10 +13,36 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/gateway/api"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // IDOf returns what the node knows a folder by. dir must have no links.
 func IDOf(dir string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(dir))) }
+
+// ErrLibrary means that a folder is left to run out, since withdrawing it and publishing it again could take hours.
+var ErrLibrary = errors.New("the records run out by themselves, unless this command is started again")
+
+// WithdrawAll ends all that the node publishes for the folder, or fails with [ErrLibrary]. It does not wait until that
+// is saved.
+func (s *Share) WithdrawAll(ctx context.Context) error {
+	if len(s.published) <= lease.LibraryKeys {
+		// The node may have more, from an earlier run or from a call that was interrupted.
+		if err := s.list(ctx); err != nil && !errors.Is(err, ErrNewInterface) {
+			return err
+		}
+	}
+	if len(s.published) > lease.LibraryKeys {
+		return ErrLibrary
+	}
+	if err := s.remove(ctx, slices.Collect(maps.Keys(s.published))); err != nil {
+		return err
+	}
+	// The pointer comes last, since that call waits for the network. The node goes on with it by itself.
+	if err := s.Catalog.unpoint(ctx, s.Node); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
 
 // An Ended is a key that a folder had.
 type Ended struct {
