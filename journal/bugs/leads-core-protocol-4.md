@@ -26,7 +26,7 @@ Neither had a forged or expired record, a rollback, a stale answer on a healed n
 
 - An owner whose clock was stepped back by three days, on a full disk, had a record that lived three days longer than it had asked for (8810533, `prolonged_after_a_restart?`).
 - A watch of a pointer or key with a short lifetime showed `just_expired` for about a minute after the record had run out, in three cases. A plain lookup may have settled sooner.
-- One walk among 19 members had a cursor and `holders_silent` over a minute after all were back.
+- One lookup among 19 members had a cursor and `holders_silent` over a minute after all were back.
 - `online` was null for a running owner on a healed network in 9 lookups, 7 of them where clocks were up to 400 s apart.
 - With exactly 8 members and 10% of the pairs blocked, an owner that cannot reach one of them saves nothing, though the others could pass its record on.
 

@@ -9,8 +9,8 @@ Those two say "not found" for the new key, and all three give the version before
 
 | The two | Real runs that showed it | Control, which passes |
 |---|---|---|
-| Have been off since before the eight joined | 6 of 6 | They have met the eight |
-| Come back at the same time with only their identities | 4 of 4 with round trips of 60 ms, and 1 of 3 without | They keep their disks |
+| Have been off since before the eight joined | 5 of 5 | They have met the eight |
+| Come back at the same time with only their identities | 4 of 4 with round trips of 60 ms, and few without | They keep their disks |
 
 **Cause.** `tally.inherited` takes the doubt of most of those who were heard, and a member that knows nothing counts as a vote against it. Only one that has never served or forgotten anything is left out.
 Also, `noteReport` drops the warning of a member that is catching up, unless the listener is new. A founder that was alone catches up again when the first member comes, so that member can end its absence unwarned.
