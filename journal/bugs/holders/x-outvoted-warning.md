@@ -9,7 +9,7 @@ Those two say "not found" for the new key, and all three give the version before
 
 | The two | Real runs that showed it | Control, which passes |
 |---|---|---|
-| Have been off since before the eight joined | 5 of 5 | They have met the eight |
+| Have been off since before the eight joined | 5 of 5, and 2 of 4 on a later build | They have met the eight |
 | Come back at the same time with only their identities | 4 of 4 with round trips of 60 ms, and few without | They keep their disks |
 
 **Cause.** `tally.inherited` takes the doubt of most of those who were heard, and a member that knows nothing counts as a vote against it. Only one that has never served or forgotten anything is left out.
