@@ -114,6 +114,9 @@ func newCases() (cases []vector) {
 	draft("URLs", "found", func(d *record.Draft) {
 		d.Addresses = binaryOf("https://example.org/a b/caf%C3%A9+%2F.txt", "http://[2001:db8::1]:8080/", "http://192.0.2.7/x")
 	})
+	draft("a space in a path", "found", func(d *record.Draft) {
+		d.Addresses = binaryOf("/dns/example.org/tcp/443/tls/http/http-path/a%20b%2Bc")
+	})
 	draft("an address that is none", "found", func(d *record.Draft) { d.Addresses = append(d.Addresses, []byte{4, 1}) })
 	draft("an offer that has run out", "found", func(d *record.Draft) {
 		d.Claims = []record.Claim{
@@ -230,7 +233,7 @@ func viewOf(r record.Record) *view {
 	v := &view{r.Owner().String(), r.Edit(), r.Renewal(), r.Expires().UnixMilli(), []string{}, []string{}, r.Value()}
 	for _, b := range r.AddressesLeft(r.IPs(), vectorTime) {
 		if a, err := multiaddr.NewMultiaddrBytes(b); err == nil {
-			v.Addresses = append(v.Addresses, a.String())
+			v.Addresses = append(v.Addresses, strings.ReplaceAll(a.String(), "+", "%20")) // The library's + is a space.
 			if url := lanternway.URLOf(a); url != "" {
 				v.URLs = append(v.URLs, url)
 			}

@@ -88,7 +88,7 @@ function afterHeader(component: Uint8Array): Uint8Array {
 function escaped(path: Uint8Array): string {
   return Array.from(path, (byte) => {
     const char = String.fromCharCode(byte);
-    return /[\w.~-]/.test(char) ? char : char === " " ? "+" : `%${toHex(Uint8Array.of(byte)).toUpperCase()}`;
+    return /[\w.~-]/.test(char) ? char : `%${toHex(Uint8Array.of(byte)).toUpperCase()}`;
   }).join("");
 }
 
@@ -101,7 +101,7 @@ function urlOf(address: string): string[] {
   }
   try {
     const origin = `${layers === "http" ? "http" : "https"}://${host.includes(":") ? `[${host}]` : host}:${port}`;
-    return [new URL(`${origin}/${decodeURIComponent(path.replaceAll("+", " "))}`).href];
+    return [new URL(`${origin}/${decodeURIComponent(path)}`).href];
   } catch {
     return [];
   }

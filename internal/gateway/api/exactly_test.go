@@ -20,6 +20,18 @@ func TestAnAddressThatIsShownReadsBackAsItself(t *testing.T) {
 	}
 }
 
+func TestAnAddressThatAClientHasVerifiedReadsBackAsItself(t *testing.T) {
+	const given = "/dns/example.org/tcp/443/tls/http/http-path/a%20b%2Bc"
+	_, clients := startNetwork(t, 8)
+	key, _ := lanternway.ParseKey(strings.Repeat("a", 40))
+	ask(t, clients[0], "PUT /v1/providers/"+key.String(), `{"addresses": ["`+given+`"]}`).is(t, http.StatusOK)
+	clients[1].Verify = true
+	answer, err := clients[1].Find(t.Context(), key, Query{})
+	if err != nil || fmt.Sprint(answer.Records[0].Addresses) != "["+given+"]" {
+		t.Errorf("it is shown as %v (%v)", answer.Records, err)
+	}
+}
+
 func TestAConditionalWriteChangesNothing(t *testing.T) {
 	_, clients := startNetwork(t, 8)
 	for _, condition := range []string{"If-None-Match: *", `If-Match: "1"`, "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT"} {
