@@ -13,7 +13,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/lanternway/lanternway/internal/files"
-	"github.com/lanternway/lanternway/internal/folder"
 	"github.com/lanternway/lanternway/internal/gateway/api"
 )
 
@@ -49,10 +48,9 @@ func (a *Alias) isIn(own string) bool {
 	return err == nil && string(text) == a.text
 }
 
-// endFormer withdraws the other folders that were last shared under the alias. Like any withdrawal, that first waits
-// for the files which have only just been written.
-func (s *Share) endFormer(ctx context.Context, progress folder.Progress) error {
-	if s.Alias == nil || (progress.Waiting > 0 && time.Since(s.Alias.noted) < removalWait) {
+// endFormer withdraws the other folders that were last shared under the alias.
+func (s *Share) endFormer(ctx context.Context) error {
+	if s.Alias == nil {
 		return nil
 	}
 	all, name := filepath.Split(s.Alias.own)

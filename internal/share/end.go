@@ -22,8 +22,8 @@ func IDOf(dir string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(d
 // ErrLibrary means that a folder is left to run out, since withdrawing it and publishing it again could take hours.
 var ErrLibrary = errors.New("the records run out by themselves, unless this command is started again")
 
-// WithdrawAll ends all that the node publishes for the folder, or fails with [ErrLibrary]. It does not wait until that
-// is saved.
+// WithdrawAll ends all that the node publishes for the folder and any whose place that has taken, or fails with
+// [ErrLibrary]. It does not wait until that is saved.
 func (s *Share) WithdrawAll(ctx context.Context) error {
 	if len(s.published) <= lease.LibraryKeys {
 		// The node may have more, from an earlier run or from a call that was interrupted.
@@ -35,6 +35,9 @@ func (s *Share) WithdrawAll(ctx context.Context) error {
 		return ErrLibrary
 	}
 	if err := s.remove(ctx, slices.Collect(maps.Keys(s.published))); err != nil {
+		return err
+	}
+	if err := s.endFormer(ctx); err != nil {
 		return err
 	}
 	// The pointer comes last, since that call waits for the network. The node goes on with it by itself.

@@ -159,8 +159,12 @@ func (s *Share) step(ctx context.Context) (bool, error) {
 	if !inStep || progress.Busy() || err != nil {
 		return false, err
 	}
-	// This comes last, so that the files which both folders have stay published.
-	err = s.endFormer(ctx, progress)
+	// This comes last, so that the files which both folders have stay published. Like any withdrawal, it first waits for
+	// those that have only just been written.
+	if s.Alias != nil && progress.Waiting > 0 && time.Since(s.Alias.noted) < removalWait {
+		return true, nil
+	}
+	err = s.endFormer(ctx)
 	return err == nil, err
 }
 

@@ -29,6 +29,8 @@ type fakeNode struct {
 	first    []lanternway.Key
 	pointer  string
 	standing egress.Standing
+	// former has the files of another folder.
+	former []api.SharedFile
 	// leaving has the withdrawals that are not saved.
 	leaving []api.Publication
 	// declined is a key that too many folders have.
@@ -71,6 +73,11 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			listing.Files = append(listing.Files, f)
 		}
 		reply = listing
+	case "GET /v1/shares/former":
+		reply = api.SharedFiles{Files: append([]api.SharedFile{}, n.former...)}
+	case "POST /v1/shares/former":
+		n.former = slices.DeleteFunc(n.former, func(f api.SharedFile) bool { return slices.Contains(body.Remove, f.Key) })
+		reply = api.Shared{}
 	case "PUT /v1/pointers/films":
 		n.pointer = body.Value
 		reply = map[string]string{"signed": "AQ=="}
@@ -279,6 +286,28 @@ func TestAStopWithdrawsAllFilesThoughThePointerTakesAllTheTime(t *testing.T) {
 	node.with(func() {
 		if err != nil || len(node.files) > 0 || ctx.Err() == nil {
 			t.Errorf("%d files are left, and the pointer's call has ended with %v: %v", len(node.files), ctx.Err(), err)
+		}
+	})
+}
+
+func TestAStopWithdrawsTheFolderThatTheLinkHadLedTo(t *testing.T) {
+	s, node := newShare(t, "")
+	node.with(func() { node.former = []api.SharedFile{{Key: keyOf(folder.Sum{1})}} })
+	all := t.TempDir()
+	for _, id := range []string{"former", s.ID} {
+		own := filepath.Join(all, "peer-"+id)
+		err := os.Mkdir(own, 0o700)
+		if err == nil {
+			s.Alias, err = NoteAlias(own, "/srv/current", "")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := s.WithdrawAll(t.Context())
+	node.with(func() {
+		if err != nil || len(node.former) > 0 {
+			t.Errorf("%d of its files are left: %v", len(node.former), err)
 		}
 	})
 }

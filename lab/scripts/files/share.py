@@ -138,6 +138,24 @@ def relink(folder, control):
     return not is_in_step and "it goes on sharing the folder that the link had led to"
 
 
+def farewell(folder, control):
+    """A stop withdraws all that the command has served, also if its link has just come to lead elsewhere."""
+    current, release, new = (folder.path.with_name(name) for name in ("stopped", "next", "next-link"))
+    current.symlink_to(folder.path)
+    process = folder.serve(path=current)
+    release.mkdir()
+    with open(release / "film", "wb") as film:
+        film.truncate(1 << 36)  # It is sparse, and takes minutes to hash.
+    time.sleep(3)
+    if not control:
+        new.symlink_to(release)
+        new.replace(current)
+    time.sleep(3)
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    return not holds(folder.is_denied, 60, 1) and "the former folder's file is still found, at a dead URL"
+
+
 def common(folder, control):
     """A deleted file is withdrawn, also if the folder has gained a file that 16 others have."""
     need(folder.once() == 0, "the first run failed")
@@ -166,7 +184,7 @@ def mapped(folder, control):
 
 
 def main(net, control):
-    stories = [rename, catalogue, retry, stop, link, relink, common]
+    stories = [rename, catalogue, retry, stop, link, relink, farewell, common]
     stories = [s for s in [*stories, mapped] if s.__name__ == option("story", "")] or stories
     nodes = net.grow(12 + len(stories))
     net.settle()
