@@ -59,9 +59,11 @@ func TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn(t *testing.T) {
 		shakes, disowns bool
 		want            int
 	}{
-		"shakes hands for another": {true, false, 1},
-		"disowns it":               {false, true, 1},
-		"takes no handshake":       {false, false, 2},
+		"disowns it": {false, true, 1},
+		"disowns it, and shakes hands for another": {true, true, 1},
+		// So does one that has all the connections that it takes, for the torrent with the most.
+		"only refuses it, and shakes hands for another": {true, false, 2},
+		"takes no handshake":                            {false, false, 2},
 	} {
 		story(t, func(t *testing.T, node *fakeNode, before *Tracker) {
 			time.Sleep(2 * minInterval) // That tracker's own check is over.
@@ -86,6 +88,17 @@ func TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPauseDoesNotCostTheNodeItsPlaceInATier(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		get(tracker, started, "User-Agent", "qBittorrent/4.5.2")
+		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return false }
+		tracker.room.disowns = func(context.Context, netip.AddrPort, string) bool { return true }
+		got := get(tracker, hash+"&port=6881&event=stopped", "User-Agent", "qBittorrent/4.5.2").Body.String()
+		knownbug.Shows(t, "shared-tier", strings.Contains(got, "failure reason"),
+			"the stop fails, so libtorrent asks only the next tracker of the tier when the torrent is resumed")
+	})
 }
 
 func TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished(t *testing.T) {

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
 	"net/netip"
@@ -47,6 +48,54 @@ func TestAHandshakeThatIsRefusedByChanceDisprovesNoTorrent(t *testing.T) {
 		}
 		if hasTorrent(t.Context(), refusingAtFirst(t, had, refusals), lacked) {
 			t.Errorf("after %d refusals, the client is taken to have a torrent that it lacks", refusals)
+		}
+	}
+}
+
+// closingWith starts a client that takes a uTP connection, and ends it with a reason at the first bytes.
+func closingWith(t *testing.T, reason uint16) netip.AddrPort {
+	t.Helper()
+	client, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ipv4Loopback, 0)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	go func() {
+		for packet := make([]byte, utpRoom); ; {
+			size, from, err := client.ReadFromUDPAddrPort(packet)
+			if err != nil {
+				return
+			}
+			var heard utpHeader
+			binary.Decode(packet[:size], binary.BigEndian, &heard)
+			answer := utpHeader{Type: utpState, Connection: heard.Connection, Ack: heard.Seq}
+			var extension []byte
+			if heard.Type != utpSyn {
+				answer.Type, answer.Extension = utpReset, utpCloseReason
+				extension = binary.BigEndian.AppendUint16([]byte{0, 4, 0, 0}, reason)
+			}
+			head, _ := binary.Append(nil, binary.BigEndian, answer)
+			client.WriteToUDPAddrPort(append(head, extension...), from)
+		}
+	}()
+	return netip.MustParseAddrPort(client.LocalAddr().String())
+}
+
+// The reasons are those that qBittorrent 4.5.2 has given.
+func TestLibtorrentDisownsATorrentThatIsRemovedOrPausedAndNotOneThatIsFull(t *testing.T) {
+	const removed, paused, full = 257, 2, 15
+	for reason, want := range map[uint16]bool{removed: true, paused: true, full: false} {
+		client := closingWith(t, reason)
+		// On starved cores the client can miss the time for its first answer, and has then not been asked.
+		var spoke, got bool
+		for try := 0; !spoke && try < 100; try++ {
+			spoke = askByUTP(t.Context(), client, func(s *utpStream) {
+				shakesInClear(s, "01234567890123456789")
+				got = s.isDisowned()
+			})
+		}
+		if !spoke || got != want {
+			t.Errorf("with the reason %d it disowns the torrent: %t", reason, got)
 		}
 	}
 }

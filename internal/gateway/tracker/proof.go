@@ -145,7 +145,7 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	return refusal.ErrNotHeld
 }
 
-// isDisowned reports whether a's client says outright that it lacks the torrent, as only libtorrent can.
+// isDisowned reports whether a's client says outright that it does not run the torrent, as only libtorrent can.
 func (r *room) isDisowned(ctx context.Context, a announce, isLibtorrent bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, proofTime)
 	defer cancel()

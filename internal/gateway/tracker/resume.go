@@ -39,31 +39,17 @@ func announceOf(h lease.Held) (_ announce, ok bool) {
 }
 
 // endUnheld ends the leases of torrents that were stopped while the node was off, since libtorrent does not repeat a
-// stop that has failed. Only a client that shakes hands for another torrent, or says outright that it lacks this one,
-// is taken to have stopped it.
+// stop that has failed. The client must say so outright. A mere refusal proves nothing, even if it shakes hands for
+// others: once it has all the connections that it takes, it refuses every caller for its busiest torrent.
 func (t *Tracker) endUnheld() {
 	ctx := context.Background()
-	var refused []announce
 	for _, h := range slices.Concat(t.leases.ByKey(lease.Tracker)...) {
 		a, ok := announceOf(h)
 		isHeard := a.place > 0 // A place is kept only in memory.
 		if !ok || isHeard || !slices.Contains(onLibtorrent, a.program) {
 			continue
 		}
-		if t.room.check(ctx, h) == lease.Confirmed {
-			t.room.manners.at(a.at).hasShaken.Store(true)
-		} else {
-			refused = append(refused, a)
-		}
-	}
-	for _, a := range refused {
-		if t.isGone(ctx, a.at) {
-			continue // The client may be restarting too, and its leases run out by themselves.
-		}
-		has, isAnswer := t.room.prove(ctx, a, door.Caller{})
-		// From one address, a torrent that has all the peers it takes looks like one that is stopped.
-		isProof := isAnswer && canSpread(a.at) && t.room.manners.at(a.at).hasShaken.Load()
-		if !has && (isProof || t.room.isDisowned(ctx, a, isAnswer)) {
+		if t.room.check(ctx, h) != lease.Confirmed && t.room.isDisowned(ctx, a, true) {
 			t.stop(a, a.place)
 		}
 	}

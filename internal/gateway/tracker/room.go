@@ -28,7 +28,7 @@ type room struct {
 	leases *lease.Table
 	// has, hasInClear and hasByUTP ask a client whether it knows a torrent, and serves whether that is running.
 	has, hasInClear, hasByUTP, serves func(ctx context.Context, client netip.AddrPort, hash string) bool
-	// disowns asks it whether it gives an unknown hash as its reason for a refusal.
+	// disowns asks it whether it gives an unknown or a paused torrent as its reason for a refusal.
 	disowns func(ctx context.Context, client netip.AddrPort, hash string) bool
 
 	manners  manners

@@ -23,8 +23,9 @@ const (
 	utpAnswerTime = 500 * time.Millisecond
 	// utpRoom is the window, and more than any packet has.
 	utpRoom = 1 << 16
-	// libtorrent says why it closes a connection, in the last two of an extension's four bytes.
-	utpCloseReason, utpUnknownHash = 3, 257
+	// libtorrent says why it closes a connection, in the last two of an extension's four bytes. It gives utpNotRunning
+	// for a torrent that is paused.
+	utpCloseReason, utpUnknownHash, utpNotRunning = 3, 257, 2
 )
 
 type utpHeader struct {
@@ -52,7 +53,7 @@ func hasTorrentByUTP(ctx context.Context, client netip.AddrPort, hash string) bo
 	return has
 }
 
-// disownsByUTP reports whether a client ends a handshake with the reason that it does not know the hash.
+// disownsByUTP reports whether a client ends a handshake with the reason that it does not run the torrent.
 func disownsByUTP(ctx context.Context, client netip.AddrPort, hash string) bool {
 	_, disowns := shakeByUTP(ctx, client, hash)
 	return disowns
@@ -67,7 +68,7 @@ func shakeByUTP(ctx context.Context, client netip.AddrPort, hash string) (has, d
 	for _, shake := range []func(*utpStream) bool{isEncrypted, isInClear} {
 		speaks := askByUTP(ctx, client, func(s *utpStream) {
 			has = shake(s)
-			disowns = s.closeReason == utpUnknownHash
+			disowns = s.isDisowned()
 		})
 		if !speaks || has || disowns {
 			break
@@ -98,6 +99,10 @@ func askByUTP(ctx context.Context, client netip.AddrPort, ask func(*utpStream)) 
 	ask(s)
 	_ = s.send(utpReset, nil)
 	return true
+}
+
+func (s *utpStream) isDisowned() bool {
+	return s.closeReason == utpUnknownHash || s.closeReason == utpNotRunning
 }
 
 func (s *utpStream) send(kind byte, payload []byte) error {

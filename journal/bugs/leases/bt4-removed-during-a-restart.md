@@ -6,12 +6,12 @@
 
 **Cause.** libtorrent does not repeat a stop that has failed, and the node took up its leases without asking.
 
-**Fix.** Half a minute after a start, the tracker shakes hands for each of libtorrent's leases that has not been announced since. It ends one only on evidence:
-the client refuses it in every way while it takes another, or says outright that it does not know the hash. A client that is not listening, or takes no handshake, keeps its leases.
+**Fix.** Half a minute after a start, the tracker shakes hands for each of libtorrent's leases that has not been announced since. It ends one only if
+the client says outright that it does not know the hash, or has paused the torrent. [A mere refusal proves nothing](x-restart-withdraws-busiest-seed.md). A client that is not listening, or takes no handshake, keeps its leases.
 An announce that comes during the check has a later place, and stands.
 
 **Cost.** One handshake for each such torrent at each start, one at a time. A client that is still loading after half a minute has those torrents withdrawn until it announces them.
 
-**What is left.** A torrent that was only paused stays published if it was the client's only one, or if the client is not on Linux's loopback. Other clients are not asked.
+**What is left.** A torrent stays published if the client has uTP off, or runs no other torrent, since it then gives no reason. Other clients are not asked.
 
 **Tests.** `TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn`.

@@ -85,6 +85,8 @@ def bencode(value: Any) -> bytes:
             return b"i%de" % value
         case str():
             return bencode(value.encode())
+        case list():
+            return b"l" + b"".join(map(bencode, value)) + b"e"
         case bytes():
             return b"%d:%s" % (len(value), value)
     return b"d" + b"".join(bencode(k) + bencode(value[k]) for k in sorted(value)) + b"e"
