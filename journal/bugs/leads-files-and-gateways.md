@@ -59,3 +59,25 @@ That was run once before the fixes, once after most, and four times after all wi
 | 25 | Millions of hashes | Not tried. Visitors who stopped were out of the records 31 s later |
 
 `rare` had no wrong count for 120 keys with 0 to 3 providers: in calm, while its node was cut off, after that, and 70 s after a provider was killed.
+
+## The fixes since protocol 4
+
+Another model read the fixes up to 261b1261, and tried to break them on real processes. It found four bugs that they had caused: [a withdrawn seed](leases/x-restart-withdraws-busiest-seed.md), [a lost place in a tier](leases/x-pause-loses-a-shared-tier.md),
+[a wrong URL](commands/x-find-shows-plus-for-space.md) and [a stop that left files published](files/x-stop-after-a-new-link.md).
+
+| Tried | Result |
+|---|---|
+| 48 torrents were added, paused, resumed, checked and removed at random for 70 s, in Transmission | 75 s later all records matched the client |
+| The same in qBittorrent, twice with one seed | Three were not published. The client was still checking those, and 46615e54 gave the same three |
+| The same with another seed, while the node was killed and paused | Four were not published. Each was a download that had been told to check, but their states were not looked at |
+| One torrent was paused and one removed while the node was off | Both were withdrawn, and a third stayed |
+
+The changes to `get`, `provide`, the API's lists and conditional writes, the gateway and its clients' paging were only read. rtorrent and aria2 were not run.
+These suspicions are read from the code.
+
+- `follow` in the tracker also takes a refusal for proof, so a download whose lookup has failed could be withdrawn if it is the busiest of a client at its limit of connections. `checkStart` could refuse such a torrent as not held.
+- A Go program that passes a multiaddr's `String` to `ParseAddress` turns a space in the path into a plus.
+- When a running `share --listen` follows its link, files that both folders have are published and not served until they are hashed again.
+- If the new folder is being shared by another command, the one that follows its link exits, and withdraws nothing.
+- Ending a former folder withdraws its catalogue's pointer, even if a third folder has taken that label since.
+- libtorrent waits longer after each failure, so a torrent that is resumed during several stops in a row may stay withdrawn for minutes.
