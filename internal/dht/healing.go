@@ -29,6 +29,7 @@ func (p *Peer) Join(now time.Time, link Link) Call {
 	c := p.open(now, wire.ForPublish)
 	p.roll.book.Name(link.Named)
 	p.SetBootstrap(link.Bootstrap)
+	p.repairer.TakeLink()
 	p.roll.joiner.TakeLink(link.Peers, link.Members, func(answered bool) {
 		var r Result
 		if !answered {

@@ -51,7 +51,10 @@ func (r *Repairer) Lost() bool { return !r.lineage.lostSince.IsZero() }
 
 // Found declares that the community begins here, so that no earlier records are missed. The other members of an island
 // follow when they next compare with this one.
-func (r *Repairer) Found() { r.setLineage(lineage{}) }
+func (r *Repairer) Found() {
+	r.absence.founded = !r.Joins()
+	r.setLineage(lineage{})
+}
 
 // succeeds reports whether the peer is lost only for want of members who are gone for good. It is not while one that it
 // has joined through is there, since it has its loss from that one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
@@ -25,6 +26,7 @@ type savedAbsence struct {
 	Served   time.Time `json:"served,omitzero"`
 	Forgot   bool      `json:"forgot,omitzero"`
 	ForgotBy time.Time `json:"forgot_by,omitzero"`
+	Founded  bool      `json:"founded,omitzero"`
 }
 
 // savedOwing has the sources that were owing. One may be silent at the next start, and a liar would then pass for it.
@@ -45,7 +47,10 @@ func jsonEntry(key string, value any) disk.Entry {
 
 func (r *Repairer) absenceEntry() disk.Entry {
 	a := &r.absence
-	return jsonEntry(absenceKey, savedAbsence{a.whole.UTC(), a.since.UTC(), a.served.UTC(), a.forgot, a.forgotBy.UTC()})
+	return jsonEntry(absenceKey, savedAbsence{
+		Whole: a.whole.UTC(), Since: a.since.UTC(), Served: a.served.UTC(),
+		Forgot: a.forgot, ForgotBy: a.forgotBy.UTC(), Founded: a.founded,
+	})
 }
 
 func (r *Repairer) lapsedEntry() disk.Entry {
@@ -90,7 +95,9 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 		_ = json.Unmarshal([]byte(value), &times)
 	} else {
 		times = r.migrateAbsence(saved)
+		r.migrateTable(saved)
 	}
+	r.absence.founded = r.absence.founded || times.Founded
 	// A clock that has been set back shows nothing of how long the peer was off.
 	if times.Served.After(r.env.Now()) {
 		times = savedAbsence{}
@@ -101,6 +108,7 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 		r.Save(disk.Entry{Shelf: disk.Peers, Key: newUntilKey})
 	}
 	_ = json.Unmarshal([]byte(saved[lapsedKey]), &r.lapsed)
+	r.leaveFounding()
 
 	var owing savedOwing
 	_ = json.Unmarshal([]byte(saved[owingKey]), &owing)
@@ -137,4 +145,16 @@ func (r *Repairer) migrateAbsence(saved map[string]string) (times savedAbsence) 
 		times.Whole, times.Since = heard, heard
 	}
 	return times
+}
+
+// migrateTable takes the contacts in a store of the first release for lapsed members. It has no lists that would name them.
+func (r *Repairer) migrateTable(saved map[string]string) {
+	for _, c := range membership.FirstReleasesTable(saved) {
+		if c.Key != r.env.Self.Key && !r.hasLapsed(c.Position) && len(r.lapsed) < maxSources {
+			r.lapsed = append(r.lapsed, lapse{Position: c.Position, Key: c.Key, Noticed: r.env.Now()})
+		}
+	}
+	if len(r.lapsed) > 0 {
+		r.Save(r.lapsedEntry())
+	}
 }
