@@ -133,6 +133,7 @@ func (m *moderator) publish(ctx context.Context, self lanternway.PeerKey) error 
 	}
 	pointer, err := m.SetPointer(ctx, m.label, api.Value{Value: &value})
 	if err != nil && !onlyShortOfHolders(err) {
+		m.due = time.Time{} // The node goes on trying, so the last list is not the pointer's any more.
 		return err
 	}
 	m.owners, m.addresses, m.due = blocked.Peers, addresses, time.Now().Add(listLifetime/3)
