@@ -262,8 +262,12 @@ func storeLost(p patient) *Finding {
 	if p.awaited > 0 {
 		step = `run "lanternway forget PEERKEY" for each member that "lanternway forget" lists.`
 	}
+	level := levelWarning
+	if p.Role == lanternway.Joining {
+		level = levelProblem // It makes no test lookup, and must not pass for a founder whose members have yet to come.
+	}
 	return &Finding{
-		"store-lost", levelWarning, "This node may lack its community's records",
+		"store-lost", level, "This node may lack its community's records",
 		"It has replaced the only member, or has started without its store or on a copy from when it was alone, or has joined only such nodes. " +
 			"It has found no member who has the earlier records, so lookups of keys that it has nothing for time out.",
 		"Restore a recent data folder, or bring back an earlier member that others can reach. If there is none, " + step,
