@@ -14,11 +14,33 @@ import (
 // Earlier releases remembered which programs they had seen in a VPN. The first of them had only the names, as hiding.
 type earlierState struct {
 	Hiding    map[string]bool
-	Sightings []struct{ Program, Cover string }
+	Sightings []sighting
 	Pasts     map[string]struct {
 		At    []netip.Addr
 		Cover string
 	}
+}
+
+type sighting struct {
+	Program, Peer string
+	Port          uint16
+}
+
+// isOf goes by the peer ID where there is one.
+func (seen sighting) isOf(from source) bool {
+	if seen.Peer != "" && from.Peer != "" {
+		return seen.Peer == from.Peer
+	}
+	return seen.Program == from.Program && seen.Port == from.Port
+}
+
+// withheldOnDoubt reports whether a source may be in a VPN or have left one, and the user has not answered that. Its
+// past then still has an address, although its newer leases were never published there.
+func (old earlierState) withheldOnDoubt(id string, from source, given []confirmation) bool {
+	isSighted := slices.ContainsFunc(old.Sightings, func(seen sighting) bool { return seen.isOf(from) })
+	answers := func(c confirmation) bool { return c.Doubt.Kind == leftVPN && c.isFor(from) }
+	cover := old.Pasts[id].Cover
+	return cover == "marks" || (cover == "" && isSighted && !slices.ContainsFunc(given, answers))
 }
 
 // migrate turns the sightings of an earlier file into the machine's state. v is the view at the upgrade.
@@ -60,6 +82,9 @@ func (s *state) migrate(old earlierState, v view) {
 			from.Peer = ""
 		}
 		past := old.Pasts[id]
+		if old.withheldOnDoubt(id, from, earlier) {
+			past.At = nil
+		}
 		from.At = past.At
 		s.Sources[id] = from
 		wasWithheld := from.Unseen != "" || (v.IsSelective && v.tunnel() == "")
