@@ -8,14 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"path"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/folder"
@@ -28,7 +23,7 @@ const (
 	listPeriod, listShare = 30 * time.Second, 100
 	// termsPeriod is how soon a quiet share learns that the rule for VPNs has withheld its files, or let them pass.
 	termsPeriod = 3 * time.Second
-	// removalWait is how long withdrawals wait while files are hashed. A file that has only moved then stays published.
+	// removalWait is how long a withdrawal waits for files that have yet to be read, since it may only have moved.
 	removalWait = 10 * time.Second
 )
 
@@ -42,6 +37,8 @@ type Config struct {
 	// ID names the folder at the node.
 	ID    string
 	Place Place
+	// Alias is nil if no other folder can have had this one's name.
+	Alias *Alias
 	// Catalog is nil if none is to be published.
 	Catalog *Catalog
 	// TTL is how long a record lasts, or zero for the node's default.
@@ -61,13 +58,17 @@ type Share struct {
 	stale     map[folder.Sum]struct{}
 	// pending has the keys whose change has not been seen to be saved.
 	pending map[lanternway.Key]struct{}
-	// nextList is when to list again, asked when the terms came, and removing since when withdrawals have waited.
-	nextList, asked, removing time.Time
-	// refused has the files that have been warned of.
-	refused map[folder.Sum]struct{}
-	totals  Totals
+	// missing has since when each withdrawal has waited.
+	missing map[folder.Sum]time.Time
+	// nextList is when to list again, and asked when the terms came.
+	nextList, asked time.Time
+	// refused has the files that can have no record, and declined those that the node has not taken.
+	refused, declined map[folder.Sum]struct{}
+	totals            Totals
 	// wasPassed says that the rule for VPNs has let the files pass at some time. Until then nobody has heard of them.
 	wasPassed bool
+	// hasAdopted says that pending has been given the withdrawals of earlier runs.
+	hasAdopted bool
 }
 
 // Totals count keys. Added and Removed are since the start.
@@ -84,7 +85,7 @@ type entry struct {
 func New(cfg Config) *Share {
 	return &Share{
 		Config: cfg, stale: map[folder.Sum]struct{}{},
-		pending: map[lanternway.Key]struct{}{}, refused: map[folder.Sum]struct{}{},
+		pending: map[lanternway.Key]struct{}{}, refused: map[folder.Sum]struct{}{}, declined: map[folder.Sum]struct{}{},
 	}
 }
 
@@ -98,7 +99,7 @@ func (s *Share) Succeed(earlier *Share) {
 // Totals returns the counts so far.
 func (s *Share) Totals() Totals {
 	t := s.totals
-	t.Published, t.Refused = len(s.published), len(s.refused)
+	t.Published, t.Refused = len(s.published), len(s.refused)+len(s.declined)
 	return t
 }
 
@@ -139,26 +140,28 @@ func (s *Share) step(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if versions := s.Catalog.update(s.entries, progress.Busy()); len(versions) > 0 {
+	if versions, wrote := s.Catalog.update(s.entries, progress.Busy()); wrote {
+		if s.Catalog.inFolder {
+			s.Folder.Reread() // It still has the version before.
+			progress.Scanning = true
+		}
 		gone, err = s.add(ctx, versions)
 		if err != nil {
 			return false, err
 		}
 	}
-	if len(gone) == 0 {
-		s.removing = time.Time{}
-	} else if s.removing.IsZero() {
-		s.removing = time.Now()
-	}
-	// Until the first scan has ended, a file that has not been found may still be there.
-	if progress.Scanned && (!progress.Busy() || time.Since(s.removing) > removalWait) {
-		if err := s.remove(ctx, gone); err != nil {
-			return false, err
-		}
+	if err := s.remove(ctx, s.surelyGone(gone)); err != nil {
+		return false, err
 	}
 	pointed, err := s.Catalog.point(ctx, s)
 	isPassed := standingIn(s.terms) != egress.Checking || len(s.published) == 0
-	return pointed && isPassed && len(s.stale) == 0 && !progress.Busy(), err
+	inStep := pointed && isPassed && len(s.stale) == 0
+	if !inStep || progress.Busy() || err != nil {
+		return false, err
+	}
+	// This comes last, so that the files which both folders have stay published.
+	err = s.endFormer(ctx, progress)
+	return err == nil, err
 }
 
 // entries returns the folder's files but for those that cannot be published, which no follower could fetch.
@@ -216,104 +219,6 @@ func (s *Share) dueOf(asked time.Time, secondsLeft float64) int64 {
 	return asked.Add(seconds(secondsLeft) - s.lifetime()*2/3).UnixMilli()
 }
 
-// add sends the changed and stale files that the node lacks or has otherwise, and returns those that the folder no
-// longer has.
-func (s *Share) add(ctx context.Context, changed []folder.Sum) (gone []folder.Sum, err error) {
-	for _, sum := range changed {
-		s.stale[sum] = struct{}{}
-	}
-	var batch []api.SharedFile
-	entries, now := map[folder.Sum]entry{}, time.Now()
-	flush := func() error {
-		if len(batch) == 0 {
-			return nil
-		}
-		change := api.ShareChange{Files: batch}
-		if sum, has := s.Catalog.present(); has && entries[sum] != (entry{}) {
-			change.First = keyOf(sum) // Followers see no change until the pointer can be set to it.
-		}
-		if err := s.send(ctx, change); err != nil {
-			return err
-		}
-		for sum, l := range entries {
-			if _, had := s.published[sum]; !had {
-				s.totals.Added++
-			}
-			s.published[sum], s.pending[keyOf(sum)] = l, struct{}{}
-			delete(s.stale, sum)
-			s.Catalog.sent(sum)
-		}
-		batch = nil
-		clear(entries)
-		return nil
-	}
-	for sum := range s.stale {
-		file, tag, exists := s.wanted(sum)
-		has, published := s.published[sum]
-		lasts := s.Place.renewed() || now.UnixMilli() < has.due
-		switch current := published && has.tag == tag && lasts; {
-		case !exists && published:
-			gone = append(gone, sum)
-		case !exists, current:
-			delete(s.stale, sum)
-		default:
-			batch = append(batch, file)
-			entries[sum] = entry{tag, s.dueOf(now, s.terms.TTLSeconds)}
-		}
-		if len(batch) == api.MaxBatch {
-			if err := flush(); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return gone, flush()
-}
-
-// wanted returns how a sum should be published, and a tag that changes with any part of that.
-func (s *Share) wanted(sum folder.Sum) (file api.SharedFile, tag uint64, exists bool) {
-	within, exists := s.Folder.PathOf(sum)
-	if !exists {
-		within, exists = s.Catalog.pathOf(sum)
-	}
-	if !exists {
-		delete(s.refused, sum)
-		return file, 0, false
-	}
-	addresses, err := s.Place.addressesOf(sum, within)
-	if err != nil {
-		if _, warned := s.refused[sum]; !warned {
-			s.Warn(fmt.Errorf("%q is left out: %w", within, err))
-		}
-		s.refused[sum] = struct{}{}
-		return file, 0, false
-	}
-	delete(s.refused, sum)
-	file = api.SharedFile{Key: keyOf(sum), Name: path.Join(filepath.Base(s.Folder.Path), within), Addresses: addresses}
-	file.Path = path.Join(filepath.ToSlash(s.Folder.Path), within)
-	tag = xxh3.Hash(fmt.Append(nil, file.Name, addresses, tagged(s.terms), s.Place.renewed()))
-	file.Tag = strconv.FormatUint(tag, 36)
-	return file, tag, true
-}
-
-func (s *Share) remove(ctx context.Context, gone []folder.Sum) error {
-	for sums := range slices.Chunk(gone, api.MaxBatch) {
-		var keys api.Keys
-		for _, sum := range sums {
-			keys = append(keys, keyOf(sum))
-		}
-		if _, err := s.Node.Share(ctx, s.ID, api.ShareChange{Remove: keys}); err != nil {
-			return err
-		}
-		for i, sum := range sums {
-			delete(s.published, sum)
-			delete(s.stale, sum)
-			s.pending[keys[i]] = struct{}{}
-		}
-		s.totals.Removed += len(sums)
-	}
-	return nil
-}
-
 func (s *Share) send(ctx context.Context, change api.ShareChange) error {
 	change.TTLSeconds, change.Renew = s.ttlSeconds(), new(s.Place.renewed())
 	change.Local, change.Port = s.Place.local()
@@ -349,53 +254,6 @@ func (s *Share) ttlSeconds() *float64 {
 		return nil
 	}
 	return new(s.TTL.Seconds())
-}
-
-// WithdrawAll ends all that the node is known to publish for the folder.
-func (s *Share) WithdrawAll(ctx context.Context) error {
-	return errors.Join(s.Catalog.unpoint(ctx, s.Node), s.remove(ctx, slices.Collect(maps.Keys(s.published))))
-}
-
-// Unsaved is what is left of a Share's changes.
-type Unsaved struct {
-	// Keys counts them. Readers get the Findable among them, in a network that is too small to save anything.
-	Keys, Findable int
-	// Queued and SecondsLeft are for all that the node has to do.
-	Queued, SecondsLeft int
-	// Setback is why a publish has failed, if one has.
-	Setback string
-}
-
-// Unsaved asks the node which changes it has yet to save.
-func (s *Share) Unsaved(ctx context.Context) (u Unsaved, err error) {
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(s.pending)), api.MaxBatch) {
-		progress, err := s.Node.Progress(ctx, keys)
-		if err != nil {
-			return u, err
-		}
-		// The node forgets a withdrawal once that is saved. A file that it does not know is not published.
-		for _, key := range keys {
-			sum, _ := key.SHA256()
-			if _, isWanted := s.published[sum]; !isWanted {
-				delete(s.pending, key)
-			}
-		}
-		u.Queued, u.SecondsLeft = progress.Queued, progress.SecondsLeft
-		for _, p := range progress.Publications {
-			sum, _ := p.Key.SHA256()
-			if _, isWanted := s.published[sum]; p.Saved && !(isWanted && p.Withdrawn) {
-				delete(s.pending, p.Key)
-				continue
-			}
-			s.pending[p.Key] = struct{}{}
-			if p.Findable {
-				u.Findable++
-			}
-			u.Setback = max(u.Setback, p.Error)
-		}
-	}
-	u.Keys = len(s.pending)
-	return u, nil
 }
 
 func keyOf(sum folder.Sum) lanternway.Key { return lanternway.KeyFromSHA256(sum) }
