@@ -147,7 +147,7 @@ func (r *Repairer) migrateAbsence(saved map[string]string) (times savedAbsence) 
 	return times
 }
 
-// migrateTable takes the contacts in a store of the first release for lapsed members. It has no lists that would name them.
+// migrateTable takes the contacts in a store of the first release, which has no lists, for lapsed members.
 func (r *Repairer) migrateTable(saved map[string]string) {
 	for _, c := range membership.FirstReleasesTable(saved) {
 		if c.Key != r.env.Self.Key && !r.hasLapsed(c.Position) && len(r.lapsed) < maxSources {
