@@ -178,6 +178,15 @@ func (r *Row) Lifetime(s Setting) (lifetime time.Duration) {
 	return lifetime
 }
 
+// IsRenewalDue reports whether readers get a version that it is time to renew. phase is as for Due.
+func (r *Row) IsRenewalDue(s Setting, phase float64) bool {
+	if s.Now.UnixMilli() >= r.Lapses {
+		return false
+	}
+	at, renews := r.renewal(s, phase)
+	return renews && !s.Now.Before(at)
+}
+
 // renewal returns when to renew the version: when a hand that goes round the key space, six times in a lifetime,
 // passes its key nearest to the middle of its life. So neighbours fall due together.
 // That life is by the readers' clocks.

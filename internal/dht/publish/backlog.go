@@ -282,6 +282,27 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	return item, 0, true
 }
 
+// Soonest returns the item that is due first among those with a version to keep alive, and leaves it waiting.
+func (q *Queue[T]) Soonest() (item T, ok bool) {
+	for _, waiting := range q.waiting[lapsing : lapsed+1] {
+		if len(waiting) > 0 && (!ok || waiting[0].Turn().by < item.Turn().by) {
+			item, ok = waiting[0], true
+		}
+	}
+	return item, ok
+}
+
+// MayJoin reports whether an item may go in another's lot, and so take some of the pace out of turn. It may not while
+// a renewal waits that is far more pressing: any, if the item is new work, and else one with under half as long to go.
+func (q *Queue[T]) MayJoin(now time.Time, t *Turn) bool {
+	soonest, waits := q.Soonest()
+	if !waits {
+		return true
+	}
+	left := func(t *Turn) time.Duration { return max(time.UnixMilli(t.by).Sub(now), Deadline) }
+	return t.urgency <= lapsed && left(t) <= 2*left(soonest.Turn())
+}
+
 // turnTime is what an item pays as it begins.
 func turnTime(takes func(bytes int) time.Duration) time.Duration {
 	return max(gap, share*takes(offerBytes))

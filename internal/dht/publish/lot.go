@@ -69,35 +69,54 @@ func (p *Publisher) fitsInLot(e *entry) bool {
 	return e.key.Kind != record.Address && p.env.Since(time.Unix(int64(e.fellShort), 0)) > aloneFor
 }
 
-// beginLot gives e its turn, together with the neighbours who are waiting too.
+// beginLot gives an entry its turn, together with some neighbours who are waiting too.
 func (p *Publisher) beginLot(first *entry) {
-	entries, passed := []*entry{first}, 0
-	near := keyspace.Ball{Centre: first.point, Radius: keyspace.Radius(membership.HomeSize, p.Table.Size())}.Hull()
-	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, p.env.Now(), nil) {
-		if len(entries) == wire.MaxLot || passed == Stride {
-			break
-		}
-		passed++
-		if !r.queued() {
-			continue
-		}
-		if e := r.entry(); p.fitsInLot(e) {
-			entries = append(entries, e)
-		}
-	}
+	entries := p.takeNeighbours(first)
 	p.backlog.Carries(p.env.Now(), p.Finder.Endpoint.Takes, len(entries))
 	l := &lot{
 		p: p, job: p.backlogJob(false), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first),
-	}
-	for _, e := range entries {
-		p.wake(e)
-		p.backlog.Remove(e)
 	}
 	for _, e := range entries {
 		a := p.newAttempt(&rpc.Job{Purpose: wire.ForRenewal}, e)
 		a.lot = l
 		p.Journal.Patiently(func() { p.takeTurn(a, func() { l.finished(a) }) })
 	}
+}
+
+// takeNeighbours takes the rest of first's lot out of the backlog, and returns the whole lot. The places go to the
+// renewals that are next in turn, however many other rows lie between them, and then to those who may join.
+func (p *Publisher) takeNeighbours(first *entry) []*entry {
+	entries := []*entry{first}
+	near := keyspace.Ball{Centre: first.point, Radius: keyspace.Radius(membership.HomeSize, p.Table.Size())}.Hull()
+	for len(entries) < wire.MaxLot {
+		e, waits := p.backlog.Soonest()
+		if !waits {
+			break
+		}
+		e = p.firstBehind(e)
+		if !near.Has(e.point) || !p.fitsInLot(e) {
+			break
+		}
+		entries = append(entries, p.dequeue(e))
+	}
+
+	now, taken, passed := p.env.Now(), len(entries), 0
+	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, now, nil) {
+		if len(entries) == wire.MaxLot || passed == Stride {
+			break
+		}
+		passed++
+		if !r.queued() || !p.backlog.MayJoin(now, r.turn()) {
+			continue
+		}
+		if e := r.entry(); p.fitsInLot(e) {
+			entries = append(entries, e)
+		}
+	}
+	for _, e := range entries[taken:] {
+		p.dequeue(e)
+	}
+	return entries
 }
 
 // add takes an attempt whose version is on disk.

@@ -211,12 +211,17 @@ func (p *Publisher) reconsiderClass(c *class) {
 	}
 }
 
-// turnTaker returns the entry for an item that has come out of the backlog, which may be the proxy of a class.
-func (p *Publisher) turnTaker(item *entry) *entry {
+// firstBehind returns the entry for an item of the backlog, which may be the proxy of a class. It is as for shelf.get.
+func (p *Publisher) firstBehind(item *entry) *entry {
 	if item.rests == nil {
 		return item
 	}
-	e := p.wakeFirst(item.rests.class)
+	return p.shelf.resting.firstOf(item.rests.class, 1)[0]
+}
+
+// dequeue wakes e, takes it out of the backlog, and returns it.
+func (p *Publisher) dequeue(e *entry) *entry {
+	p.wake(e)
 	p.backlog.Remove(e)
 	return e
 }

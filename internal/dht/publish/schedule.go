@@ -52,7 +52,7 @@ func (p *Publisher) reconsider(e *entry) {
 
 	turn, wanted := e.nextTurn(s)
 	if wanted && !s.Now.Before(turn) {
-		p.backlog.Push(s.Now, e, e.need(s))
+		p.backlog.Push(s.Now, e, e.need(s, p.phaseOf(e.point)))
 		p.env.Reset(&p.timer, 0)
 	} else {
 		p.backlog.Remove(e)
@@ -93,7 +93,7 @@ func (e *entry) nextTurn(s ledger.Setting) (at time.Time, wanted bool) {
 }
 
 // need returns what decides e's turn.
-func (e *entry) need(s ledger.Setting) Need {
+func (e *entry) need(s ledger.Setting, phase float64) Need {
 	lifetime := e.Lifetime(s)
 	n := Need{
 		Kind: e.key.Kind, Point: e.point, Lapses: time.UnixMilli(e.Lapses), Lifetime: lifetime, Backoff: e.backoff,
@@ -108,8 +108,10 @@ func (e *entry) need(s ledger.Setting) Need {
 	}
 	n.InPlace = e.isInPlace(s)
 	if e.backoff == 0 && !n.InPlace {
-		n.Leased = e.Owed && e.LastWriter() > record.User
-		hadItsTurn := n.Leased && e.fellShort > 0
+		leased := e.Owed && e.LastWriter() > record.User
+		// Programs' words go in the order of asking, which would keep a renewal behind all their new files.
+		n.Leased = leased && !e.IsRenewalDue(s, phase)
+		hadItsTurn := leased && e.fellShort > 0
 		n.Awaited = len(e.waiters) > 0 || e.Exposed(s) || hadItsTurn
 	}
 	return n
@@ -204,7 +206,7 @@ func (p *Publisher) work() {
 		if !ok {
 			return
 		}
-		e = p.turnTaker(e)
+		e = p.dequeue(p.firstBehind(e))
 		if !rushed && p.goesInLot(e) {
 			p.beginLot(e)
 		} else {
