@@ -55,6 +55,12 @@ func Read(name identity.Key, encoded string, verify Verifier) (Record, error) {
 	return r, nil
 }
 
+// Reread is Read for a record whose signature is known to be good. It returns the zero Record if there is none.
+func Reread(name identity.Key, encoded string) Record {
+	r, _ := Read(name, encoded, func(identity.Key, []byte, identity.Signature) bool { return true })
+	return r
+}
+
 // agreesWith reports whether the unsigned fields of an envelope say what the signed ones do. Clients refuse a record in
 // which they do not, so a stranger could otherwise spoil a copy of the newest version, and have that chosen.
 func (outer fields) agreesWith(signed fields, name identity.Key) bool {

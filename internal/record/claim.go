@@ -84,8 +84,12 @@ func (e Edits) Cover(other Edits) bool {
 }
 
 // Displaces returns those of other versions that have a writer's latest claim, where r does not cover that.
-// There is at most one for each writer. Zero records are passed over.
+// Under a name, a newer IPNS record counts as the later claim. There is at most one for each writer.
+// Zero records are passed over.
 func (r Record) Displaces(others ...Record) (displaced []Record) {
+	if newer := r.newerName(others); !newer.IsZero() {
+		return []Record{newer}
+	}
 	latest, from := r.Edits(), [Writers]Record{}
 	for _, other := range others {
 		if other.IsZero() || other == r {

@@ -14,6 +14,7 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 	if shown == r.Version {
 		return false
 	}
+	news = r.keepNewerName(shown, s)
 	claims := r.claimsIn(shown)
 	outranks := r.Version.IsZero() || shown.Seq() >= r.Version.Seq()
 	unknown := slices.DeleteFunc(claims, func(c record.Claim) bool { return r.knows(c, outranks) })
@@ -23,7 +24,7 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 		r.Contested = max(r.Contested, ends)
 	}
 	if !outranks && len(unknown) == 0 && r.outlasts(shown, s) {
-		return false
+		return news
 	}
 
 	insisted := r.merge(unknown, shown)

@@ -30,7 +30,8 @@ func (a *attempt) mustInquire() bool {
 		// The holders' replies to a lot show nothing. Most new rows are new to them too, and asking would be wasted.
 		return e.task != ledger.Nothing && (e.confirmation == unconfirmed || a.p.refused)
 	case a.call == 0:
-		mayGoOn := (a.inquired && a.lot == nil) || e.confirmation == unasked
+		// A new row has only words that were given since the start. Those are the latest, unless they are of a name.
+		mayGoOn := (a.inquired && a.lot == nil) || (e.confirmation == unasked && e.key.Kind != record.Name)
 		return e.task >= ledger.Renew && e.mayHaveForgotten(sampled) && !mayGoOn
 	case !a.isOnce() || a.isOvertaken():
 		return false

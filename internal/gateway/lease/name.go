@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,16 +35,10 @@ func FitName(name identity.Key, encoded string) (string, error) {
 // through the router, whose row has no label. It fails with [ErrFull] or [lanternway.ErrSuperseded], and is otherwise
 // like Hold.
 func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Outcome, err error) {
-	key, version := record.NameOf(name), checkedName(name, encoded)
+	key, version := record.NameOf(name), ipns.Reread(name, encoded)
 	t.use(func(b ledger.Book, now time.Time) {
 		row := b.Row(key)
-		for _, held := range row.Word(record.Router).Offers {
-			if older := CheckNewer(name, encoded, record.ValueIn(held.Addresses)); older != nil && held.Live(now) {
-				err = older
-				return
-			}
-		}
-		if err = t.checkRoom(b, row, Router); err != nil {
+		if err = cmp.Or(checkHeld(row, name, encoded, now), t.checkRoom(b, row, Router)); err != nil {
 			return
 		}
 		offer := ledger.Offer{
@@ -57,7 +52,23 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 	if err != nil {
 		return nil, err
 	}
-	return &Outcome{t, key, Lease{Door: Router}}, nil
+	return &Outcome{table: t, key: key, lease: Lease{Door: Router}, name: encoded}, nil
+}
+
+// checkHeld is CheckNewer with the live record in a name's row for the rival, if there is one.
+func checkHeld(row *ledger.Row, name identity.Key, encoded string, now time.Time) error {
+	if held := row.Word(record.Router).Offers; len(held) > 0 && held[0].Live(now) {
+		return CheckNewer(name, encoded, record.ValueIn(held[0].Addresses))
+	}
+	return nil
+}
+
+// superseded fails if o is for an IPNS record whose row has since taken a newer one, as from a holder after a restore.
+func (o *Outcome) superseded() (err error) {
+	if o.key.Kind == record.Name {
+		o.table.use(func(b ledger.Book, now time.Time) { err = checkHeld(b.Row(o.key), o.key.Hash, o.name, now) })
+	}
+	return err
 }
 
 // SourceOfName returns that of a name's lease, or "" if it has none.
@@ -75,15 +86,9 @@ func (t *Table) SourceOfName(name identity.Key) (source string) {
 // CheckNewer fails with [lanternway.ErrSuperseded] if readers would prefer a rival IPNS record. The signatures of both
 // must be known to be good.
 func CheckNewer(name identity.Key, encoded, rival string) error {
-	if other := checkedName(name, rival); other.Compare(checkedName(name, encoded)) > 0 {
+	if other := ipns.Reread(name, rival); other.Compare(ipns.Reread(name, encoded)) > 0 {
 		return fmt.Errorf("%w: that has the sequence number %d, and lasts until %s",
 			lanternway.ErrSuperseded, other.Sequence, other.Expires.UTC().Format(time.RFC3339))
 	}
 	return nil
-}
-
-// checkedName reads an IPNS record whose signature is known to be good.
-func checkedName(name identity.Key, encoded string) ipns.Record {
-	version, _ := ipns.Read(name, encoded, func(identity.Key, []byte, identity.Signature) bool { return true })
-	return version
 }

@@ -62,7 +62,7 @@ func (t *Table) use(f func(b ledger.Book, now time.Time)) {
 // [ErrFull] or [ErrCrowded]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
 	l.Addresses = ByUse(l.Addresses)
-	outcome = &Outcome{t, recordKey(key), l}
+	outcome = &Outcome{table: t, key: recordKey(key), lease: l}
 	t.use(func(b ledger.Book, now time.Time) {
 		row, writer := b.Row(recordKey(key)), l.Door.writer()
 		if err = t.checkRoom(b, row, l.Door); err != nil {
@@ -297,6 +297,8 @@ type Outcome struct {
 	table *Table
 	key   record.Key
 	lease Lease
+	// name is the IPNS record that was given, if key is a name's.
+	name string
 }
 
 // undecidedGap is the time between two looks at a lease whose source has yet to be decided on.
@@ -309,6 +311,9 @@ func (o *Outcome) Wait(ctx context.Context) error {
 	}
 	for {
 		err := o.table.keeper.Await(ctx, o.key)
+		if newer := o.superseded(); newer != nil {
+			return newer
+		}
 		held, permit := o.state()
 		switch {
 		case ctx.Err() != nil:
