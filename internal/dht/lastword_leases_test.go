@@ -384,3 +384,21 @@ func TestANodeThatRestartsOutsideItsVPNShowsItsAddressOnlyOnceTheLeaseIsWithdraw
 		t.Error("the node's address is still withheld")
 	}
 }
+
+func TestTheUsersOfferAndItsRenewalsKeepALeaseThatIsBeingChecked(t *testing.T) {
+	s := newStage(t)
+	here := s.owner.publisher.Addresses()[0].Addr()
+	shown, unshown := leaseAt(1, time.Hour), leaseAt(2, time.Hour)
+	shown.Source, unshown.Source = "shown", "unshown"
+	s.owner.permit("shown", here)
+	s.owner.lease(content(0), record.Tracker, shown, unshown)
+	s.settles(soon, 1)
+	s.owner.permit("shown", netip.Addr{})
+	s.owner.save(usersOffer(time.Minute, true))
+	s.settles(0, users, 1)
+	s.settles(3*time.Minute, users, 1)
+	s.owner.permit("shown")
+	s.settles(soon, users)
+	s.owner.permit("shown", netip.Addr{})
+	s.settles(3*time.Minute, users)
+}

@@ -165,6 +165,28 @@ func TestTheUsersOffersShowTheHomeOnlyOnceTheLeasesAreWithdrawn(t *testing.T) {
 	s.reader.expectOffer(offerAt(1, home.Addr(), 2))
 }
 
+func TestAnOfferBesideAnUndecidedLeaseDoesNotShowTheHome(t *testing.T) {
+	s := newStage(t)
+	bound, exit, home := leaseAt(1, time.Hour), s.owner.contact.Addr, netip.MustParseAddrPort("10.9.9.8:7500")
+	bound.Source = "vpn"
+	s.owner.permit("vpn", exit.Addr())
+	s.owner.lease(content(0), record.Router, bound)
+	s.settles(soon, 1)
+
+	s.owner.contact.Addr = home
+	s.run(time.Minute)
+	s.owner.save(usersOffer(time.Minute, true))
+	s.settles(3*time.Minute, users, 1)
+	if s.toldAt(home) || s.owner.recordOf(content(0)).IPs()[0] != exit || s.owner.publisher.PublicIPs()[0] != exit {
+		t.Error("the home is told while readers get the lease")
+	}
+	s.owner.permit("vpn")
+	s.settles(time.Minute, users)
+	if !s.toldAt(home) {
+		t.Error("the node's address is still withheld")
+	}
+}
+
 // The node can learn its new address up to a second before its gateway has noticed the drop.
 func TestAVPNThatDropsDuringAPublishDoesNotShowTheHome(t *testing.T) {
 	for name, deaf := range map[string]time.Duration{"which goes on": time.Second / 2, "which has failed": 2 * time.Minute} {

@@ -18,7 +18,7 @@ type Permit uint8
 
 // The permits.
 const (
-	// Undecided leases are left out of what is signed, and cause nothing to be.
+	// Undecided leases cause nothing to be signed. They are left out of what is, unless readers get them already.
 	Undecided Permit = iota
 	// Suspended leases are kept, and count as no offer.
 	Suspended
@@ -63,15 +63,38 @@ func (s Setting) PermitOf(source string) Permit {
 	return s.Permit(source)
 }
 
-// counts reports whether o belongs in a version that is signed now.
-func (s Setting) counts(o Offer) bool { return o.Live(s.Now) && s.PermitOf(o.Source) == Permitted }
+// counts reports whether a writer's offer belongs in a version that is signed now.
+func (r *Row) counts(writer record.Writer, o Offer, s Setting) bool {
+	if !o.Live(s.Now) {
+		return false
+	}
+	permit := s.PermitOf(o.Source)
+	return permit == Permitted || (permit == Undecided && r.showsAt(s.IPs, writer, o))
+}
+
+// showsAt reports whether the version has a lease, and names no other IPs than those given. Another version with that
+// lease then tells readers nothing new.
+func (r *Row) showsAt(ips record.IPs, writer record.Writer, o Offer) bool {
+	if !slices.Contains(r.Shows, o.Source) || r.Version.IsZero() || r.Version.Withdrawn() {
+		return false
+	}
+	for v, told := range r.Version.IPs() {
+		if told.IsValid() && ips[v].IsValid() && told.Addr() != ips[v].Addr() {
+			return false
+		}
+	}
+	return slices.ContainsFunc(r.Version.Claims(), func(c record.Claim) bool {
+		isIn := func(a []byte) bool { return hasAddress(c.Addresses, a) }
+		return c.Writer == writer && !c.Ended() && (len(o.Addresses) == 0 || slices.ContainsFunc(o.Addresses, isIn))
+	})
+}
 
 // Offers yields those that belong in a version that is signed now, the user's first.
 func (r *Row) Offers(s Setting) func(yield func(record.Writer, Offer) bool) {
 	return func(yield func(record.Writer, Offer) bool) {
 		for _, w := range r.Words {
 			for _, o := range w.Offers {
-				if s.counts(o) && !yield(w.Writer, o) {
+				if r.counts(w.Writer, o, s) && !yield(w.Writer, o) {
 					return
 				}
 			}
@@ -91,6 +114,12 @@ func (r *Row) Stands(s Setting) bool {
 func (r *Row) Exposed(s Setting) bool {
 	forbidden := func(source string) bool { return s.PermitOf(source) != Permitted }
 	return s.Now.UnixMilli() < r.Ends && slices.ContainsFunc(r.Shows, forbidden)
+}
+
+// showsSuspended reports whether they may be getting one that is to be withdrawn.
+func (r *Row) showsSuspended(s Setting) bool {
+	suspended := func(source string) bool { return s.PermitOf(source) == Suspended }
+	return s.Now.UnixMilli() < r.Ends && slices.ContainsFunc(r.Shows, suspended)
 }
 
 // HasUnshown reports whether r has a lease from a source that readers are not getting yet.
@@ -122,10 +151,10 @@ func (r *Row) Claims(s Setting) []record.Claim {
 	}
 	for i, w := range r.Words {
 		if len(w.Offers) > 1 {
-			addEqualShares(claims, i, w.Offers, s)
+			r.addEqualShares(claims, i, w.Offers, s)
 		}
 		for _, o := range w.Offers {
-			if !s.counts(o) {
+			if !r.counts(w.Writer, o, s) {
 				continue
 			}
 			before := claims[i]
@@ -159,12 +188,12 @@ func extended(c record.Claim, o Offer, s Setting) record.Claim {
 
 // addEqualShares gives one of the claims the first addresses of each offer, as many as there is room for with all
 // treated alike. So no program's lesser addresses keep another program out of the record.
-func addEqualShares(claims []record.Claim, i int, offers []Offer, s Setting) {
+func (r *Row) addEqualShares(claims []record.Claim, i int, offers []Offer, s Setting) {
 	trial := slices.Clone(claims)
 	for share, more := 1, true; more; share++ {
 		trial[i].Addresses, more = nil, false
 		for _, o := range offers {
-			if !s.counts(o) {
+			if !r.counts(claims[i].Writer, o, s) {
 				continue
 			}
 			trial[i], more = extended(trial[i], o, s), more || len(o.Addresses) > share

@@ -53,7 +53,7 @@ func (r *Row) rank(s Setting) uint64 {
 }
 
 func (r *Row) userOffers(s Setting) bool {
-	return slices.ContainsFunc(r.Word(record.User).Offers, s.counts)
+	return slices.ContainsFunc(r.Word(record.User).Offers, func(o Offer) bool { return r.counts(record.User, o, s) })
 }
 
 // RanksLow reports whether the version has reached its holders under a lower number than its words now deserve.

@@ -61,7 +61,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
 	}
-	if task != Nothing && r.Waits(s) {
+	if task != Nothing && r.Waits(s) && !r.showsSuspended(s) {
 		_, userRenews := r.renewedOffer()
 		if !r.userOwed() && (!userRenews || s.Now.Before(renewal)) {
 			return Nothing, next

@@ -55,7 +55,7 @@ func (p *Publisher) exposed(s ledger.Setting) (exposed bool) {
 	var shown []string
 	for _, from := range []string{p.shelf.exposedAt, ""} {
 		p.shelf.leased.Ascend(from, func(place string, e *entry) bool {
-			tried := e.err != nil && e.task == ledger.Deliver
+			tried := e.err != nil && e.task == ledger.Deliver && !e.Waits(s) // An undecided lease is not being withdrawn.
 			exposed, shown, p.shelf.exposedAt = e.Exposed(s) && !tried, withAll(shown, e.Shows), place
 			return !exposed
 		})
