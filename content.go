@@ -133,7 +133,7 @@ func parseWord(word string) (Key, error) {
 		return key, nil
 	}
 	if c, err := decodeCID(word); err == nil {
-		return keyOfMultihash(c.Hash())
+		return keyOfCID(c)
 	}
 	// Some MD5 sums would pass for base32.
 	if allHex().MatchString(word) {
@@ -146,6 +146,16 @@ func parseWord(word string) (Key, error) {
 		return Key{}, fmt.Errorf("%w: it has been shortened for display", errNoKey)
 	}
 	return Key{}, errNoKey
+}
+
+var errIPNSName = errors.New(`an IPNS name is not a hash; "ipfs resolve" gives the CID that it stands for`)
+
+// keyOfCID refuses the CID of a libp2p key, which is how Kubo prints an IPNS name.
+func keyOfCID(c cid.Cid) (Key, error) {
+	if c.Type() == cid.Libp2pKey {
+		return Key{}, errIPNSName
+	}
+	return keyOfMultihash(c.Hash())
 }
 
 func decodeCID(text string) (cid.Cid, error) {
@@ -289,12 +299,12 @@ func parseIPFSPath(path string) (Key, error) {
 	c, err := decodeCID(root)
 	switch {
 	case strings.EqualFold(namespace, "ipns"):
-		return Key{}, errors.New(`an IPNS name is not a hash; "ipfs resolve" gives the CID that it stands for`)
+		return Key{}, errIPNSName
 	case !isNamespace(namespace) || err != nil:
 		return Key{}, errNoKey
 	case strings.Trim(within, "/") != "":
 		return Key{}, fmt.Errorf(`%.80q is inside the folder %s; give that CID alone, or the one that "ipfs resolve" prints`,
 			within, root)
 	}
-	return keyOfMultihash(c.Hash())
+	return keyOfCID(c)
 }

@@ -69,19 +69,20 @@ func TestALinksNameIsKept(t *testing.T) {
 
 func TestWhatOnlyLooksLikeAKeyIsRefusedWithTheCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		"d41d8cd98f00b204e9800998ecf8427e":              "32 digits",
-		"abcdef234567abcdef234567abcdef23":              "32 digits",
-		emptySHA256[:40] + "...":                        "shortened",
-		emptySHA256[:40] + "…":                          "shortened",
-		"sha256:" + emptySHA256[:40]:                    "cut short",
-		infoHash + " " + emptySHA256[:24]:               "not 64 or 40",
-		infoHash + ".torrent":                           "not 64 or 40",
-		magnet[:50]:                                     "cut short",
-		magnet + "&xt=urn:btmh:1220" + emptySHA256[:50]: "cut short",
-		"/ipfs/" + emptyCID + "/film.mkv":               "inside the folder",
-		"https://" + emptyCID + ".ipfs.example/a":       "inside the folder",
-		"ipns://" + emptyCID:                            "IPNS",
-		"https://example.org/film.torrent":              "download",
+		"d41d8cd98f00b204e9800998ecf8427e":                               "32 digits",
+		"abcdef234567abcdef234567abcdef23":                               "32 digits",
+		emptySHA256[:40] + "...":                                         "shortened",
+		emptySHA256[:40] + "…":                                           "shortened",
+		"sha256:" + emptySHA256[:40]:                                     "cut short",
+		infoHash + " " + emptySHA256[:24]:                                "not 64 or 40",
+		infoHash + ".torrent":                                            "not 64 or 40",
+		magnet[:50]:                                                      "cut short",
+		magnet + "&xt=urn:btmh:1220" + emptySHA256[:50]:                  "cut short",
+		"/ipfs/" + emptyCID + "/film.mkv":                                "inside the folder",
+		"https://" + emptyCID + ".ipfs.example/a":                        "inside the folder",
+		"ipns://" + emptyCID:                                             "IPNS",
+		"k51qzi5uqu5dlvj2baxnqndepeb86cbk3ng7n3i46uzyxzyqj2xjonzllnv0v8": "IPNS",
+		"https://example.org/film.torrent":                               "download",
 	} {
 		c, err := ParseContent(text)
 		if expect(t, err, ErrInvalid); !strings.Contains(err.Error(), cause) {

@@ -135,6 +135,7 @@ func isPublicName(name string) bool {
 	if match == nil || match[1] == "arpa" {
 		return false
 	}
-	_, delegated := publicsuffix.PublicSuffix(match[1])
+	// The list has only a wildcard for some countries, which the domain alone does not match.
+	_, delegated := publicsuffix.PublicSuffix("example." + match[1])
 	return delegated
 }

@@ -24,6 +24,7 @@ func TestWhereAStrangerMaySendAProgram(t *testing.T) {
 			"/ip4/192.0.2.1/udp/4001/quic-v1/webtransport" + cert, "/ip4/192.0.2.1/udp/4001/webrtc-direct" + cert,
 			"/ip4/192.0.2.1/tcp/4001" + peer + "/p2p-circuit" + peer, "/ip4/192.0.2.1/tcp/4001/tls/sni/a.example.org/ws",
 			"/dns4/Example.com/tcp/443/wss", "/dns/a.b.libp2p.direct/tcp/443/tls/http",
+			"/dns4/files.example.com.np/tcp/443/wss",
 		}},
 		{false, true, []string{
 			"/ip4/127.0.0.1/tcp/5001", "/ip4/192.168.1.1/tcp/80", "/ip6/::ffff:10.0.0.1/tcp/80", "/ip6/64:ff9b::a00:1/tcp/80",
