@@ -35,7 +35,7 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 	var encoded []byte
 	for _, value := range slices.Sorted(maps.Keys(copies)) {
 		if version, err := n.readIPNS(name, value); err == nil && version.Compare(newest) > 0 {
-			newest, encoded = version, []byte(value)
+			newest, encoded = version, []byte(ipns.Canonical(value))
 		}
 	}
 	// An unconfirmed copy is never returned, but it can show that the newest of the others is out of date.

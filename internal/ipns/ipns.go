@@ -61,10 +61,12 @@ func Reread(name identity.Key, encoded string) Record {
 	return r
 }
 
+// ed25519Key is the start of a libp2p public key of that kind.
+const ed25519Key = "\x08\x01\x12\x20"
+
 // agreesWith reports whether the unsigned fields of an envelope say what the signed ones do. Clients refuse a record in
 // which they do not, so a stranger could otherwise spoil a copy of the newest version, and have that chosen.
 func (outer fields) agreesWith(signed fields, name identity.Key) bool {
-	const ed25519Key = "\x08\x01\x12\x20"
 	if key := outer[keyField].text; key != "" && key != ed25519Key+string(name[:]) {
 		return false
 	}
@@ -87,6 +89,25 @@ func (r Record) Compare(other Record) int {
 // Compact encodes r with only what is signed. The rest is copies for old clients.
 func (r Record) Compact() string {
 	return string(appendText(appendText(nil, signatureField, r.signature), dataField, r.data))
+}
+
+// Canonical encodes a record that Read has accepted as the usual programs do. Validators differ over unsigned fields
+// that are empty, missing, repeated or unknown, and anyone can change those. So it has the copies for old clients
+// whole or not at all, and nothing else. A record that such a program has written stays as it is.
+func Canonical(encoded string) string {
+	outer, _ := readEnvelope(encoded)
+	forOldClients := outer[oldSignatureField].text != ""
+	var b []byte
+	for number := byte(valueField); number <= dataField; number++ {
+		switch f := outer[number]; {
+		case number < keyField && !forOldClients, number == keyField && f.text == "":
+		case isNumeric(int(number)):
+			b = binary.AppendUvarint(append(b, number<<3|wireNumber), f.number)
+		default:
+			b = appendText(b, number, f.text)
+		}
+	}
+	return string(b)
 }
 
 func appendText(b []byte, number byte, text string) []byte {

@@ -45,6 +45,23 @@ func TestACopyThatClientsWouldRefuseIsRefused(t *testing.T) {
 	}
 }
 
+func TestEveryCopyIsPassedOnAsTheUsualProgramsWriteIt(t *testing.T) {
+	compact := Reread(name, byBoxo).Compact()
+	for what, c := range map[string]struct{ copy, want string }{
+		"boxo's own":                 {byBoxo, byBoxo},
+		"an empty value":             {"\x0a\x00\x12\x00" + compact, compact},
+		"an empty key":               {"\x3a\x00" + compact, compact},
+		"a stray sequence number":    {"\x28\x01" + compact, compact},
+		"a repeated field":           {"\x28\x01" + byBoxo, byBoxo},
+		"an unknown field":           {byBoxo + "\x50\x01", byBoxo},
+		"a missing field that was 0": {strings.Replace(byBoxo, "\x18\x00\x22", "\x22", 1), byBoxo},
+	} {
+		if _, err := Read(name, c.copy, identity.Verify); err != nil || Canonical(c.copy) != c.want {
+			t.Errorf("one with %s becomes %q, %v", what, Canonical(c.copy), err)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(byBoxo)
 	f.Add(strings.Replace(byBoxo, "\x63TTL\x1b", "\x63_ab\xbb", 1))
@@ -56,6 +73,9 @@ func FuzzRead(f *testing.F) {
 		}
 		if again, err := Read(name, r.Compact(), anySignature); err != nil || again.Compare(r) != 0 {
 			t.Errorf("%+v becomes %+v, %v", r, again, err)
+		}
+		if canonical := Canonical(encoded); len(canonical) <= MaxSize && Reread(name, canonical) != r {
+			t.Errorf("%+v becomes %q", r, canonical)
 		}
 	})
 }
