@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/ipns"
 	"github.com/lanternway/lanternway/internal/record"
@@ -21,7 +22,18 @@ var ErrSuperseded = errors.New("the name has a newer record")
 
 // FindIPNS returns the newest IPNS record of the name that is made of the given Ed25519 key. The record is signed by
 // that key and has not expired. Its sequence number is no lower than any that n has seen, across restarts too.
+// If it finds only lower ones, it fails with [ErrSuperseded]. That comes with [ErrTimedOut] while the newer record may
+// be live, and then with [ErrNotFound].
 func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
+	before := n.sequences.Highest(identity.Key(name).String())
+	encoded, err := n.findIPNS(ctx, name)
+	if errors.Is(err, ErrSuperseded) && n.sequences.Highest(identity.Key(name).String()).Number > before.Number {
+		return n.findIPNS(ctx, name) // The newer record has come during the lookup.
+	}
+	return encoded, err
+}
+
+func (n *Node) findIPNS(ctx context.Context, name identity.Key) ([]byte, error) {
 	copies, doubt := n.copiesOf(ctx, name)
 	var unconfirmed []Record
 	if e, ok := errors.AsType[*UnsettledError](doubt); ok {
@@ -48,7 +60,11 @@ func (n *Node) FindIPNS(ctx context.Context, name [32]byte) ([]byte, error) {
 	}
 	switch err := n.markIPNS(name, newest, driver.IsGuest(ctx)); {
 	case errors.Is(err, ErrSuperseded):
-		return nil, cmp.Or(doubt, fmt.Errorf("%w: %w", ErrNotFound, err))
+		outcome := ErrTimedOut
+		if ends := n.sequences.Highest(name.String()).Expires; !ends.IsZero() && ends.Before(n.Now()) {
+			outcome = ErrNotFound
+		}
+		return nil, cmp.Or(doubt, fmt.Errorf("%w: %w", outcome, err))
 	case err != nil:
 		return nil, err
 	}
@@ -90,6 +106,15 @@ func (n *Node) AcceptIPNS(name [32]byte, encoded []byte) error {
 	return n.markIPNS(name, version, false)
 }
 
+// CheckIPNS fails as [Node.AcceptIPNS] would, and notes nothing. It is for a record that is yet to be published.
+func (n *Node) CheckIPNS(name [32]byte, encoded []byte) error {
+	version, err := n.readIPNS(name, string(encoded))
+	if err != nil {
+		return invalid(err)
+	}
+	return checkSequence(version, n.sequences.Highest(identity.Key(name).String()))
+}
+
 func (n *Node) readIPNS(name identity.Key, encoded string) (ipns.Record, error) {
 	version, err := ipns.Read(name, encoded, identity.Verify)
 	if err == nil && !n.Now().Before(version.Expires) {
@@ -105,12 +130,18 @@ func (n *Node) markIPNS(name identity.Key, version ipns.Record, forGuest bool) e
 	if forGuest && !n.sequences.HasRoomForGuest(name.String()) {
 		return nil
 	}
-	switch highest, err := n.sequences.Raise(name.String(), version.Sequence, n.Now()); {
-	case err != nil:
+	seen := files.Sequence{Number: version.Sequence, Expires: version.Expires}
+	highest, err := n.sequences.Raise(name.String(), seen, n.Now())
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
-	case highest > version.Sequence:
+	}
+	return checkSequence(version, highest)
+}
+
+func checkSequence(version ipns.Record, highest files.Sequence) error {
+	if highest.Number > version.Sequence {
 		return fmt.Errorf("%w: its sequence number has reached %d, and this one's is %d",
-			ErrSuperseded, highest, version.Sequence)
+			ErrSuperseded, highest.Number, version.Sequence)
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ type Node interface {
 	Find(context.Context, lanternway.Key, lanternway.Query) (lanternway.Answer, error)
 	FindPeer(context.Context, lanternway.PeerKey, lanternway.Query) (lanternway.Answer, error)
 	FindIPNS(ctx context.Context, name [32]byte) ([]byte, error)
+	CheckIPNS(name [32]byte, encoded []byte) error
 	AcceptIPNS(name [32]byte, encoded []byte) error
 	Network() *lanternway.Network
 }

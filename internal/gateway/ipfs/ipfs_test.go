@@ -96,6 +96,8 @@ func (n *fakeNode) FindIPNS(context.Context, [32]byte) ([]byte, error) {
 	return nil, cmp.Or(n.failure, lanternway.ErrNotFound)
 }
 
+func (n *fakeNode) CheckIPNS([32]byte, []byte) error { return nil }
+
 func (n *fakeNode) AcceptIPNS([32]byte, []byte) error { return nil }
 
 func (n *fakeNode) found(a lanternway.Answer) (lanternway.Answer, error) {

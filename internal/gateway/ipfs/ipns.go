@@ -151,7 +151,7 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 			}
 		}
 	}
-	if err := rt.node.AcceptIPNS(key, encoded); err != nil {
+	if err := rt.node.CheckIPNS(key, encoded); err != nil {
 		return err
 	}
 	outcome, err := rt.leases.HoldName(key, fitted, source)
@@ -161,5 +161,9 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	if err := cmp.Or(rt.leases.Sync(ctx), withheld); err != nil {
 		return err
 	}
-	return awaitFindable(ctx, outcome)
+	if err := awaitFindable(ctx, outcome); err != nil {
+		return err
+	}
+	// Done any earlier, this would leave the node's own readers with neither version while the new one waits.
+	return rt.node.AcceptIPNS(key, encoded)
 }

@@ -35,7 +35,7 @@ func TestMembersWhoRepeatAnOldVersionNeitherBuryANameNorRollItBack(t *testing.T)
 		defer reader.Close()
 		for {
 			found, err := reader.FindIPNS(t.Context(), secret.Key())
-			if !errors.Is(err, lanternway.ErrTimedOut) {
+			if !errors.Is(err, lanternway.ErrTimedOut) || errors.Is(err, lanternway.ErrSuperseded) {
 				return string(found), err
 			}
 		}
@@ -54,12 +54,12 @@ func TestMembersWhoRepeatAnOldVersionNeitherBuryANameNorRollItBack(t *testing.T)
 		t.Fatalf("among 25 who repeat the old version, got %q, %v", got, err)
 	}
 
-	// A reader that blocks the publisher's node is left with only the old version, as it is once the newer has expired.
+	// A reader that blocks the publisher's node is left with only the old version, while the newer is live.
 	key := net.Nodes[0].Key()
 	if err := os.WriteFile(filepath.Join(folder, files.BlockedName), []byte(key.String()), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := read(); !errors.Is(err, lanternway.ErrNotFound) || !errors.Is(err, lanternway.ErrSuperseded) {
+	if got, err := read(); !errors.Is(err, lanternway.ErrTimedOut) || !errors.Is(err, lanternway.ErrSuperseded) {
 		t.Errorf("after a restart, got %q, %v", got, err)
 	}
 }
