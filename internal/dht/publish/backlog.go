@@ -52,6 +52,11 @@ type Turn struct {
 // Queued reports whether the item is waiting.
 func (t *Turn) Queued() bool { return t.place > 0 }
 
+// isOverdue reports whether it is a new key that has waited for a whole lifetime.
+func (t *Turn) isOverdue(now time.Time) bool {
+	return t.urgency == absent && t.lifetime > 0 && now.Sub(time.UnixMilli(t.by)) > t.lifetime
+}
+
 // A Need is what decides an item's turn.
 type Need struct {
 	Kind  record.Kind
@@ -264,7 +269,7 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	// They get all once they have waited for a whole lifetime, unless what has lapsed is shorter-lived still. A withdrawal has no lifetime.
 	if urgency == lapsed && len(q.waiting[absent]) > 0 {
 		first := q.waiting[absent][0].Turn()
-		overdue := first.lifetime > 0 && now.Sub(time.UnixMilli(first.by)) > first.lifetime && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
+		overdue := first.isOverdue(now) && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
 		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || overdue {
 			urgency = absent
 		}

@@ -85,10 +85,12 @@ func (p *Publisher) beginLot(first *entry) {
 
 // takeNeighbours takes the rest of first's lot out of the backlog, and returns the whole lot. The places go to the
 // renewals that are next in turn, however many other rows lie between them, and then to those who may join.
+// An overdue key's go to its like, since one key in a turn is too few where the cap cannot carry all the renewals.
 func (p *Publisher) takeNeighbours(first *entry) []*entry {
-	entries := []*entry{first}
+	now, entries := p.env.Now(), []*entry{first}
+	overdue := first.turn.isOverdue(now)
 	near := keyspace.Ball{Centre: first.point, Radius: keyspace.Radius(membership.HomeSize, p.Table.Size())}.Hull()
-	for len(entries) < wire.MaxLot {
+	for len(entries) < wire.MaxLot && !overdue {
 		e, waits := p.backlog.Soonest()
 		if !waits {
 			break
@@ -100,13 +102,16 @@ func (p *Publisher) takeNeighbours(first *entry) []*entry {
 		entries = append(entries, p.dequeue(e))
 	}
 
-	now, taken, passed := p.env.Now(), len(entries), 0
+	taken, passed := len(entries), 0
 	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, now, nil) {
 		if len(entries) == wire.MaxLot || passed == Stride {
 			break
 		}
 		passed++
-		if !r.queued() || !p.backlog.MayJoin(now, r.turn()) {
+		if !r.queued() {
+			continue
+		}
+		if isAlike := overdue && r.turn().isOverdue(now); !isAlike && !p.backlog.MayJoin(now, r.turn()) {
 			continue
 		}
 		if e := r.entry(); p.fitsInLot(e) {
