@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
 // attachFolders attaches a Kubo that wants a password. Of all, 0 is a folder with the file 1 and the folder 2, which has
@@ -89,6 +91,7 @@ func TestFilesWithoutAnAddressAreNoticedAfterARestart(t *testing.T) {
 	rt := routerOn(t, node, book)
 	attachFolders(t, rt, all, "sesame")
 	rt.CatchUp(t.Context())
+	rt.Refusals = refusal.NewLog("router", time.Hour) // The start has asked for a round too.
 	if rt.tendAddresses(t.Context(), false); !strings.Contains(lastRefusal(rt), "routing/reprovide") {
 		t.Error("Kubo has not been asked to repeat its round")
 	}

@@ -109,17 +109,14 @@ func New(node Node, leases *lease.Table, gate Gate) *Router {
 }
 
 // CatchUp makes up for the calls that came while the node was off. Leases that are live last for another round, and the
-// attached Kubo is asked to repeat its round if any of its own has run out. It returns when that is over.
+// attached Kubo is asked to repeat its round, since it does not try a failed call again. It returns when that is over.
 func (rt *Router) CatchUp(ctx context.Context) {
-	lapsed := rt.leases.ExcuseOneRound(lease.Router, KubosPeriod)
+	rt.leases.ExcuseOneRound(lease.Router, KubosPeriod)
 	k := rt.attached.get()
 	if bare, err := multiaddr.NewMultiaddr("/p2p/" + k.ID); err == nil && rt.leases.HasAt(lease.Router, bare) {
 		rt.wasBare.Store(true) // Its later calls may have had addresses, and then only these leases show it.
 	}
-	// A Kubo that starts later sees by itself that its round is overdue.
-	if lapsed[k.ID] {
-		rt.reprovide(ctx, k)
-	}
+	rt.reprovide(ctx, k) // A Kubo that starts later sees by itself if its round is overdue.
 }
 
 func (rt *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -29,3 +29,12 @@ func TestAFileOfAKuboThatIsNotAttachedComesBackOnlyIfItsNextRoundHasIt(t *testin
 		}
 	})
 }
+
+func TestAStartAsksTheAttachedKuboForWhatItHasAddedMeanwhile(t *testing.T) {
+	rt := newRouter(t, &fakeNode{})
+	asked := attachMock(t, rt)
+	ask(rt, "PUT", "providers/", "", provideBodyFor(kubo, cids(1)[0], "", 24*time.Hour))
+	if rt.CatchUp(t.Context()); !asked.Load() {
+		t.Error("Kubo has not been asked")
+	}
+}

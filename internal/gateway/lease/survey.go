@@ -86,19 +86,14 @@ func (t *Table) Carry(d Door, client string, slack time.Duration) {
 
 // ExcuseOneRound lets a door's programs miss one turn to ask for their leases of at least the given lifetime. It is for
 // a start: a program that called while the node was off may not try again before its next turn. A lease that has run
-// out stays so, since only its program knows whether it is still true. The clients with such leases are returned.
-func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) (lapsed map[string]bool) {
-	lapsed = map[string]bool{}
+// out stays so, since only its program knows whether it is still true.
+func (t *Table) ExcuseOneRound(d Door, lifetime time.Duration) {
 	t.extend(d, func(o ledger.Offer, now time.Time) time.Duration {
-		if !o.Live(now) {
-			lapsed[o.Client] = true
-		}
 		if o.Lifetime < lifetime || !o.Live(now) {
 			return 0
 		}
 		return o.Lifetime - o.Carried
 	})
-	return lapsed
 }
 
 // extend puts off the end of leases. No program has asked for that, so it outranks nothing that the user may have said
