@@ -58,7 +58,7 @@ func (p *Publisher) Settled(key record.Key) bool {
 // Change has a gateway change the row under key, which is then written down and published. date is for a new word.
 func (p *Publisher) Change(key record.Key, change func(row *ledger.Row, date ledger.Date)) error {
 	if _, known := p.peek(key); !known {
-		if err := p.checkRoom(1); err != nil {
+		if err := p.checkRoom(1, 1); err != nil {
 			return err
 		}
 	}

@@ -32,8 +32,10 @@ const (
 	// Stride is how many of a peer's own records to deal with at one go, if nothing
 	// else is to wait for more than a few milliseconds.
 	Stride = 256
-	// maxOwned bounds the keys that one peer publishes.
+	// maxOwned bounds the keys that one peer publishes. One that has ended keeps its row for about a week, so maxRows
+	// leaves room to replace them all.
 	maxOwned = 1 << 22
+	maxRows  = 2 * maxOwned
 )
 
 // The ways in which a publish can fail. Each is wrapped with details.
@@ -303,21 +305,30 @@ func (p *Publisher) Latest(key record.Key) record.Record {
 func (p *Publisher) Totals() Totals { return p.shelf.totals }
 
 func (p *Publisher) check(intents ...Intent) error {
-	added := 0
+	rows, offers := 0, 0
 	for _, in := range intents {
 		if err := in.Check(p.env.Rules.MaxLifetime); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if _, known := p.peek(in.Key); !known {
-			added++
+		e, known := p.peek(in.Key)
+		if !known {
+			rows++
+		}
+		if stands := known && e.counted[standingTotal]; !stands && !in.Withdraw {
+			offers++
 		}
 	}
-	return p.checkRoom(added)
+	return p.checkRoom(rows, offers)
 }
 
-func (p *Publisher) checkRoom(added int) error {
-	if added > 0 && p.shelf.len()+added > maxOwned {
+// checkRoom fails if there is none for so many more rows, and so many more that offer something.
+func (p *Publisher) checkRoom(rows, offers int) error {
+	switch {
+	case offers > 0 && p.shelf.totals.Standing+offers > maxOwned:
 		return fmt.Errorf("%w: a node publishes at most %d keys", ErrInvalid, maxOwned)
+	case rows > 0 && p.shelf.len()+rows > maxRows:
+		return fmt.Errorf("%w: a node keeps at most %d keys, and one that was withdrawn or has expired counts for about a week",
+			ErrInvalid, maxRows)
 	}
 	return nil
 }
