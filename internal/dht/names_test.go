@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/ipns/ipnstest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -61,7 +62,11 @@ func newNameStage(t *testing.T, members int) *nameStage {
 // give hands the owner a record of the name, and returns that.
 func (s *nameStage) give(sequence uint64) string {
 	signed := ipnstest.Sign(identity.Secret{7}, "/ipfs/value", sequence, s.now.Add(3*time.Hour))
-	s.owner.lease(s.key, record.Router, ledger.Offer{Lifetime: 2 * time.Hour, Addresses: record.Pieces(signed)})
+	offer := ledger.Offer{Lifetime: 2 * time.Hour, Until: s.now.Add(2 * time.Hour).UnixMilli(), Addresses: record.Pieces(signed)}
+	s.owner.UseLedger(s.owner.clock(), func(b ledger.Book) {
+		b.Change(s.key, func(row *ledger.Row, date ledger.Date) { row.SayName(s.key.Hash, offer, date) })
+	})
+	s.owner.drain()
 	return signed
 }
 
@@ -106,27 +111,62 @@ func TestARestoredOwnerDoesNotTakeANameBackEvenForAMoment(t *testing.T) {
 	}
 }
 
-func TestANamesUpdateBeyondAPartitionOutlastsARestoredOwnersOldRecord(t *testing.T) {
-	s := newNameStage(t, 24)
+// splitName has a name's update saved on one side of a partition, and its old record on the other after a restore.
+func splitName(t *testing.T, emptyDisk bool) (s *nameStage, old, update string) {
+	s = newNameStage(t, 24)
 	near, far := s.nodes[:12], s.nodes[12:24]
 	joinSide := func(side []*node) {
 		isIn := func(n *node) bool { return n == s.owner || slices.Contains(side, n) }
 		s.cut(func(a, b *node) bool { return isIn(a) != isIn(b) })
 	}
+	s.give(1) // The backup lacks this renewal.
+	s.run(soon)
 	joinSide(far)
-	update := s.give(2)
+	update = s.give(2)
 	s.run(2 * time.Minute)
 	joinSide(near)
+	if emptyDisk {
+		clear(s.backup)
+	}
 	s.owner.restartOn(s.backup)
-	old := s.give(1)
+	old = s.give(1)
 	s.run(3 * time.Minute)
 	if s.having(update, far) < record.Quorum || s.having(old, near) < record.Quorum {
 		t.Fatal("the sides do not have one record each")
 	}
+	return s, old, update
+}
+
+func TestANamesUpdateBeyondAPartitionOutlastsARestoredOwnersOldRecord(t *testing.T) {
+	s, _, update := splitName(t, true)
 	s.tap = nil
 	s.run(5 * time.Minute)
 	if n := s.having(update, s.nodes[:24]); n < 20 {
 		t.Errorf("only %d holders have the update", n)
+	}
+}
+
+func TestANamesUpdateBeyondAPartitionIsGivenWhileItsRestoredOwnerIsOff(t *testing.T) {
+	s, _, update := splitName(t, false)
+	s.owner.kill()
+	s.tap = nil
+	s.run(5 * time.Minute)
+	if found := s.nodes[2].find(s.key); len(found.Records) != 1 || found.Records[0].Value() != update {
+		t.Errorf("a reader gets %v, %v", found.Records, found.Err)
+	}
+}
+
+func TestANamesUpdateBeyondAPartitionIsGivenWhileAnOwnerThatLostItsDiskIsOff(t *testing.T) {
+	s, old, update := splitName(t, true)
+	s.owner.kill()
+	s.tap = nil
+	s.run(5 * time.Minute)
+	found := s.nodes[2].find(s.key).Records
+	knownbug.Shows(t, "name-across-partition", len(found) == 1 && found[0].Value() == old, "a reader got the old record")
+	s.owner.start()
+	s.run(5 * time.Minute)
+	if n := s.having(update, s.nodes[:24]); n < 20 {
+		t.Errorf("with its owner back, only %d holders have the update", n)
 	}
 }
 
@@ -135,9 +175,11 @@ func TestANewerRecordOfANameTakesEffectAfterARestore(t *testing.T) {
 	s.give(2)
 	s.run(soon)
 	s.owner.restartOn(s.backup)
-	newest := s.give(3)
-	s.run(soon)
-	if n := s.having(newest, s.nodes[:12]); n < 12 {
-		t.Errorf("only %d holders have it", n)
+	for _, what := range []string{"it", "its renewal"} {
+		newest := s.give(3)
+		s.run(soon)
+		if n := s.having(newest, s.nodes[:12]); n < 12 {
+			t.Errorf("only %d holders have %s", n, what)
+		}
 	}
 }

@@ -14,7 +14,17 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 	if shown == r.Version {
 		return false
 	}
-	news = r.keepNewerName(shown, s)
+	newer, isName := r.newerName(shown, s.Now)
+	news = r.learnWords(shown, s)
+	if isName && !r.carries(newer) {
+		r.SayName(shown.Key().Hash, newer, Date{Time: s.Now.Add(-s.Ahead), Agreed: true})
+		return true
+	}
+	return news
+}
+
+// learnWords is Learn by the edits alone.
+func (r *Row) learnWords(shown record.Record, s Setting) (news bool) {
 	claims := r.claimsIn(shown)
 	outranks := r.Version.IsZero() || shown.Seq() >= r.Version.Seq()
 	unknown := slices.DeleteFunc(claims, func(c record.Claim) bool { return r.knows(c, outranks) })
@@ -24,7 +34,7 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 		r.Contested = max(r.Contested, ends)
 	}
 	if !outranks && len(unknown) == 0 && r.outlasts(shown, s) {
-		return news
+		return false
 	}
 
 	insisted := r.merge(unknown, shown)

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/ipns"
 	"github.com/lanternway/lanternway/internal/record"
 )
@@ -10,25 +12,40 @@ import (
 // The router's word under an IPNS name only carries a record that the name's own key has numbered. A program that was
 // restored with the node gives an old one anew, so the time of asking says nothing of which is the newer.
 
-// keepNewerName says the newer of the row's IPNS record and that in shown once more, if it is live and would otherwise
-// lose by its edit. It reports whether it has.
-func (r *Row) keepNewerName(shown record.Record, s Setting) bool {
-	own, claims := r.Word(record.Router), shown.Claims()
-	at := slices.IndexFunc(claims, func(c record.Claim) bool { return c.Writer == record.Router })
-	if shown.Key().Kind != record.Name || len(own.Offers) == 0 || at < 0 {
-		return false
+// SayName takes an offer with a verified IPNS record. One with the number that the row has only renews that, and so
+// outranks no update which the row has forgotten.
+func (r *Row) SayName(name identity.Key, offer Offer, date Date) {
+	held := r.Word(record.Router).Offers
+	if len(held) > 0 && held[0].ipns(name).Sequence == offer.ipns(name).Sequence {
+		r.Amend(record.Router, []Offer{offer})
+		r.Stage, r.Owed = Outdated, true // Its caller is to get receipts, even for the very same record.
+	} else {
+		r.Say(record.Router, []Offer{offer}, date)
 	}
-	ours, theirs := ipns.Reread(shown.Key().Hash, record.ValueIn(own.Offers[0].Addresses)), shown.IPNS()
-	var newer []Offer
-	switch order, edit := theirs.Compare(ours), claims[at].Edit; {
-	case order > 0 && (own.Fresh() || own.Edit >= edit):
-		newer = offersOf(claims[at], own.Offers, shown)
-	case order < 0 && own.Edit <= edit:
-		newer = own.Offers
+}
+
+func (o Offer) ipns(name identity.Key) ipns.Record {
+	return ipns.Reread(name, record.ValueIn(o.Addresses))
+}
+
+// newerName returns the offer for the newer of the row's IPNS record and that in shown, if one is newer and is live.
+func (r *Row) newerName(shown record.Record, now time.Time) (newer Offer, ok bool) {
+	own, claims := r.Word(record.Router).Offers, shown.Claims()
+	at := slices.IndexFunc(claims, func(c record.Claim) bool { return c.Writer == record.Router && !c.Ended() })
+	if shown.Key().Kind != record.Name || len(own) == 0 || at < 0 {
+		return newer, false
 	}
-	if len(newer) == 0 || !newer[0].Live(s.Now) {
-		return false
+	order := shown.IPNS().Compare(own[0].ipns(shown.Key().Hash))
+	newer = own[0]
+	if order > 0 {
+		newer = offersOf(claims[at], nil, shown)[0]
+		newer.Source = own[0].Source
 	}
-	r.Say(record.Router, newer, Date{Time: s.Now.Add(-s.Ahead), Agreed: true})
-	return true
+	return newer, order != 0 && newer.Live(now)
+}
+
+// carries reports whether the router's word is an offer's IPNS record.
+func (r *Row) carries(o Offer) bool {
+	held := r.Word(record.Router).Offers
+	return len(held) > 0 && sameAddresses(held[0].Addresses, o.Addresses)
 }

@@ -89,7 +89,8 @@ func (p *Publisher) learnFromTwin(e *entry, r record.Record) (news bool) {
 		e.StopInsisting()
 	}
 	news = e.Learn(r, p.setting())
-	if e.Version == r && !called {
+	hasNewerName := e.key.Kind == record.Name && e.Word(record.Router).Edit > r.Edits()[record.Router]
+	if e.Version == r && !called && !hasNewerName {
 		e.twins, e.Owed, e.Stage = true, false, ledger.Held // Audits then follow its renewals.
 	}
 	return news

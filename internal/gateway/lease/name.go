@@ -45,9 +45,7 @@ func (t *Table) HoldName(name identity.Key, encoded, source string) (outcome *Ou
 			Addresses: record.Pieces(encoded), Lifetime: min(max(version.Expires.Sub(now), time.Second), longestName),
 			Until: min(version.Expires.UnixMilli(), now.Add(longestName).UnixMilli()), Source: source,
 		}
-		err = asFull(b.Change(key, func(row *ledger.Row, date ledger.Date) {
-			row.Say(record.Router, []ledger.Offer{offer}, date)
-		}))
+		err = asFull(b.Change(key, func(row *ledger.Row, date ledger.Date) { row.SayName(name, offer, date) }))
 	})
 	if err != nil {
 		return nil, err
