@@ -1,11 +1,18 @@
 package ipfs
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Two histories look alike here. In both, Kubo has provided a file for a day, and the node has been off for longer.
@@ -37,4 +44,25 @@ func TestAStartAsksTheAttachedKuboForWhatItHasAddedMeanwhile(t *testing.T) {
 	if rt.CatchUp(t.Context()); !asked.Load() {
 		t.Error("Kubo has not been asked")
 	}
+}
+
+// Kubo's RPC API has no command that gives a record which Kubo has failed to put. This one would answer any.
+func TestANameThatKuboPublishedWhileItsNodeWasOffIsAskedFor(t *testing.T) {
+	rt := newRouter(t, &fakeNode{})
+	var rounds, names atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch command := strings.TrimPrefix(r.URL.Path, "/api/v0/"); {
+		case command == "routing/reprovide":
+			rounds.Add(1)
+		case command == "routing/get", strings.HasPrefix(command, "name/"):
+			names.Add(1)
+		}
+		json.NewEncoder(w).Encode(map[string]any{"ID": kubo, "Keys": []any{map[string]any{"Name": "self", "Id": kubo}}})
+	}))
+	defer server.Close()
+	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	if rt.CatchUp(t.Context()); rounds.Load() == 0 {
+		t.Fatal("Kubo has not been reached")
+	}
+	knownbug.Shows(t, "name-missed-at-restart", names.Load() == 0, "a start does nothing about Kubo's names")
 }
