@@ -17,6 +17,11 @@ func (r Record) IPNS() ipns.Record {
 	return ipns.Reread(r.Key().Hash, r.Value())
 }
 
+// IPNSIn returns the IPNS record that is in some [Pieces], and is known to be signed by a name's key.
+func IPNSIn(name identity.Key, pieces [][]byte) ipns.Record {
+	return ipns.Reread(name, ValueIn(pieces))
+}
+
 // newerName returns the one of other versions that has the newest IPNS record, if that is newer than r's and had not
 // expired when r was signed. Otherwise it returns no record.
 func (r Record) newerName(others []Record) (newer Record) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/ipns"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -15,17 +14,13 @@ import (
 // SayName takes an offer with a verified IPNS record. One with the number that the row has only renews that, and so
 // outranks no update which the row has forgotten.
 func (r *Row) SayName(name identity.Key, offer Offer, date Date) {
-	held := r.Word(record.Router).Offers
-	if len(held) > 0 && held[0].ipns(name).Sequence == offer.ipns(name).Sequence {
+	held, sequence := r.Word(record.Router).Offers, record.IPNSIn(name, offer.Addresses).Sequence
+	if len(held) > 0 && record.IPNSIn(name, held[0].Addresses).Sequence == sequence {
 		r.Amend(record.Router, []Offer{offer})
 		r.Stage, r.Owed = Outdated, true // Its caller is to get receipts, even for the very same record.
 	} else {
 		r.Say(record.Router, []Offer{offer}, date)
 	}
-}
-
-func (o Offer) ipns(name identity.Key) ipns.Record {
-	return ipns.Reread(name, record.ValueIn(o.Addresses))
 }
 
 // newerName returns the offer for the newer of the row's IPNS record and that in shown, if one is newer and is live.
@@ -35,7 +30,7 @@ func (r *Row) newerName(shown record.Record, now time.Time) (newer Offer, ok boo
 	if shown.Key().Kind != record.Name || len(own) == 0 || at < 0 {
 		return newer, false
 	}
-	order := shown.IPNS().Compare(own[0].ipns(shown.Key().Hash))
+	order := shown.IPNS().Compare(record.IPNSIn(shown.Key().Hash, own[0].Addresses))
 	newer = own[0]
 	if order > 0 {
 		newer = offersOf(claims[at], nil, shown)[0]

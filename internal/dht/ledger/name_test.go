@@ -34,7 +34,7 @@ func TestOfTwoRecordsOfANameTheNewerStandsWhicheverWasGivenLater(t *testing.T) {
 					row.StopInsisting()
 				}
 				row.Learn(shown, upgrade)
-				if got := row.Word(record.Router).Offers[0].ipns(name.Key()); got != newer.Version.IPNS() {
+				if got := record.IPNSIn(name.Key(), row.Word(record.Router).Offers[0].Addresses); got != newer.Version.IPNS() {
 					t.Errorf("in case %d, given %v later, number %d until %v stands", i, later, got.Sequence, got.Expires)
 				}
 			}
