@@ -14,6 +14,17 @@ func (r *Row) Learn(shown record.Record, s Setting) (news bool) {
 	if shown == r.Version {
 		return false
 	}
+	newer, isName := r.newerName(shown, s.Now)
+	news = r.learnWords(shown, s)
+	if isName && !r.carries(newer) {
+		r.SayName(shown.Key().Hash, newer, Date{Time: s.Now.Add(-s.Ahead), Agreed: true})
+		return true
+	}
+	return news
+}
+
+// learnWords is Learn by the edits alone.
+func (r *Row) learnWords(shown record.Record, s Setting) (news bool) {
 	claims := r.claimsIn(shown)
 	outranks := r.Version.IsZero() || shown.Seq() >= r.Version.Seq()
 	unknown := slices.DeleteFunc(claims, func(c record.Claim) bool { return r.knows(c, outranks) })

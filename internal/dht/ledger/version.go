@@ -61,7 +61,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
 	}
-	if task != Nothing && r.Waits(s) {
+	if task != Nothing && r.Waits(s) && !r.showsSuspended(s) {
 		_, userRenews := r.renewedOffer()
 		if !r.userOwed() && (!userRenews || s.Now.Before(renewal)) {
 			return Nothing, next
@@ -181,6 +181,15 @@ func (r *Row) Lifetime(s Setting) (lifetime time.Duration) {
 		return 0 // The lease does not fit in a record, so another version would last no longer.
 	}
 	return lifetime
+}
+
+// IsRenewalDue reports whether readers get a version that it is time to renew. phase is as for Due.
+func (r *Row) IsRenewalDue(s Setting, phase float64) bool {
+	if s.Now.UnixMilli() >= r.Lapses {
+		return false
+	}
+	at, renews := r.renewal(s, phase)
+	return renews && !s.Now.Before(at)
 }
 
 // renewal returns when to renew the version: when a hand that goes round the key space, six times in a lifetime,

@@ -69,11 +69,41 @@ func (p *Publisher) fitsInLot(e *entry) bool {
 	return e.key.Kind != record.Address && p.env.Since(time.Unix(int64(e.fellShort), 0)) > aloneFor
 }
 
-// beginLot gives e its turn, together with the neighbours who are waiting too.
+// beginLot gives an entry its turn, together with some neighbours who are waiting too.
 func (p *Publisher) beginLot(first *entry) {
-	entries, passed := []*entry{first}, 0
+	entries := p.takeNeighbours(first)
+	p.backlog.Carries(p.env.Now(), p.Finder.Endpoint.Takes, len(entries))
+	l := &lot{
+		p: p, job: p.backlogJob(false), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first),
+	}
+	for _, e := range entries {
+		a := p.newAttempt(&rpc.Job{Purpose: wire.ForRenewal}, e)
+		a.lot = l
+		p.Journal.Patiently(func() { p.takeTurn(a, func() { l.finished(a) }) })
+	}
+}
+
+// takeNeighbours takes the rest of first's lot out of the backlog, and returns the whole lot. The places go to the
+// renewals that are next in turn, however many other rows lie between them, and then to those who may join.
+// An overdue key's go to its like, since one key in a turn is too few where the cap cannot carry all the renewals.
+func (p *Publisher) takeNeighbours(first *entry) []*entry {
+	now, entries := p.env.Now(), []*entry{first}
+	overdue := first.turn.isOverdue(now)
 	near := keyspace.Ball{Centre: first.point, Radius: keyspace.Radius(membership.HomeSize, p.Table.Size())}.Hull()
-	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, p.env.Now(), nil) {
+	for len(entries) < wire.MaxLot && !overdue {
+		e, waits := p.backlog.Soonest()
+		if !waits {
+			break
+		}
+		e = p.firstBehind(e)
+		if !near.Has(e.point) || !p.fitsInLot(e) {
+			break
+		}
+		entries = append(entries, p.dequeue(e))
+	}
+
+	taken, passed := len(entries), 0
+	for r := range p.shelf.in(keyspace.Range{First: first.point, Last: near.Last}, now, nil) {
 		if len(entries) == wire.MaxLot || passed == Stride {
 			break
 		}
@@ -81,23 +111,17 @@ func (p *Publisher) beginLot(first *entry) {
 		if !r.queued() {
 			continue
 		}
+		if isAlike := overdue && r.turn().isOverdue(now); !isAlike && !p.backlog.MayJoin(now, r.turn()) {
+			continue
+		}
 		if e := r.entry(); p.fitsInLot(e) {
 			entries = append(entries, e)
 		}
 	}
-	p.backlog.Carries(p.env.Now(), p.Finder.Endpoint.Takes, len(entries))
-	l := &lot{
-		p: p, job: p.backlogJob(false), preparing: len(entries), unfinished: len(entries), endTurn: p.turnBegun(first),
+	for _, e := range entries[taken:] {
+		p.dequeue(e)
 	}
-	for _, e := range entries {
-		p.wake(e)
-		p.backlog.Remove(e)
-	}
-	for _, e := range entries {
-		a := p.newAttempt(&rpc.Job{Purpose: wire.ForRenewal}, e)
-		a.lot = l
-		p.Journal.Patiently(func() { p.takeTurn(a, func() { l.finished(a) }) })
-	}
+	return entries
 }
 
 // add takes an attempt whose version is on disk.
