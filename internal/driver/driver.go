@@ -190,7 +190,7 @@ func (d *Driver) SetUploadCap(limit int) {
 // Inspect calls read, which must be quick and cause no output, with the core.
 func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlockOrDie()
 	read(d.core, d.Now())
 }
 
@@ -277,7 +277,7 @@ func (d *Driver) wake() {
 // step is the only way in to the core. It reports false once that has stopped.
 func (d *Driver) step(input func(now time.Time)) bool {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlockOrDie()
 	if d.stopped {
 		return false
 	}
