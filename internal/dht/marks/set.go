@@ -17,8 +17,8 @@ import (
 // MaxInMemory is how many marks a peer keeps in memory for other owners' records. They take about 3 MiB.
 const MaxInMemory = 50_000
 
-// maxUpdates bounds the updates that are remembered. It is more than the peer's own
-// backlog signs in the time of a lookup.
+// maxUpdates bounds the updates that are remembered. The oldest makes room, since the fewest lookups can still need it.
+// One that does has that owner hidden by its mark.
 const maxUpdates = 4096
 
 // maxKept bounds the records that are kept beside their marks.
@@ -117,17 +117,22 @@ func (s *markSet) floor(owner record.Tag) level {
 }
 
 // Raise sets the mark of r, which must be newer, and has write store it. It keeps r as an update if there was a mark,
-// or if it is wanted. The caller must then ForgetUpdate once the lookups now in progress are over.
-func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (kept bool) {
+// or if it is wanted. If that has added to their number, the caller must ForgetUpdate once the lookups now in progress
+// are over.
+func (s *markSet) Raise(r record.Record, wanted bool, write func(mark) int) (added bool) {
 	m := markOf(r)
 	replaced, known := s.levelOf(r, m.Key)
 	m.level = m.cover(replaced)
 	s.Restore(m)
 	written := write(m)
-	if !known && !wanted || len(s.updates) == maxUpdates {
+	if !known && !wanted {
 		return false
 	}
 	s.updates = append(s.updates, update{m.Key, replaced.Seq, r, written})
+	if len(s.updates) > maxUpdates {
+		s.ForgetUpdate()
+		return false
+	}
 	return true
 }
 
