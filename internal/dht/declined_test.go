@@ -33,12 +33,7 @@ func TestAFullHolderStillSaysThatItLackedRoomAfterARestart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
 	full := w.nodes[9]
-	outgrown := func(key int) (said bool) {
-		get := &wire.Get{Point: content(key).Point(full.env.Network, 0), Page: wire.Page{Limit: 20}}
-		q := &rpc.Inquiry{Room: wire.MaxDatagram, Reply: func(b wire.Body) { said = b.(*wire.Answer).Outgrown }}
-		full.server.ServeGet(q, get, storage.Replica)
-		return said
-	}
+	outgrown := full.saysOutgrown
 	full.kill()
 	full.adjust = func(cfg *Config) { cfg.Quota = 1 }
 	full.start().awaitServing()
@@ -58,4 +53,45 @@ func TestAFullHolderStillSaysThatItLackedRoomAfterARestart(t *testing.T) {
 	if outgrown(1) {
 		t.Error("it doubts all keys though it has declined nothing for over an hour")
 	}
+}
+
+// A session of repair ends after a few copies that there is no room for, so the holder never hears of the others.
+func TestAFullHolderDoesNotVouchForKeysThatRepairHasNotComeTo(t *testing.T) {
+	t.Parallel()
+	const keys = 400
+	w := newWorld(t, 10)
+	full := w.nodes[9]
+	full.kill()
+	var library []Intent
+	for i := range keys {
+		library = append(library, Intent{Key: content(i), Lifetime: 24 * time.Hour})
+	}
+	if r := w.nodes[0].await(w.nodes[0].Entrust(w.now, library)); r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	w.run(2 * time.Minute)
+	full.adjust = func(cfg *Config) { cfg.Quota = 1 }
+	full.start().awaitServing()
+	for _, wait := range []time.Duration{0, 70 * time.Minute, 30 * time.Minute} {
+		w.run(wait)
+		vouched := 0
+		for i := range keys {
+			if !w.nodes[1].Holds(content(i)) || full.Holds(content(i)) {
+				t.Fatal("the wrong members hold a key")
+			}
+			if !full.saysOutgrown(i) {
+				vouched++
+			}
+		}
+		if vouched > 0 {
+			t.Errorf("after a further %v it vouches for %d of %d keys whose records it lacks", wait, vouched, keys)
+		}
+	}
+}
+
+func (n *node) saysOutgrown(key int) (said bool) {
+	get := &wire.Get{Point: content(key).Point(n.env.Network, 0), Page: wire.Page{Limit: 20}}
+	q := &rpc.Inquiry{Room: wire.MaxDatagram, Reply: func(b wire.Body) { said = b.(*wire.Answer).Outgrown }}
+	n.server.ServeGet(q, get, storage.Replica)
+	return said
 }

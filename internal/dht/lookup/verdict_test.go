@@ -198,6 +198,21 @@ func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	})
 }
 
+func TestFullHoldersDenyNothingWhileAllItsSignersMayBeUnheard(t *testing.T) {
+	t.Parallel()
+	full := func(e *evidence) {
+		for _, p := range e.members {
+			p.outgrown = p.Replica
+		}
+	}
+	eight, seven := of(16, "r", 8, "."), of(17, "r", 7, ".")
+	expectVerdicts(t, map[string]verdictCase{
+		"eight are unheard": {story{members: eight, retried: true, adjust: full}, incomplete, HoldersSilent},
+		"seven are unheard": {story{members: seven, retried: true, adjust: full}, whole, NoReason},
+		"the rest had room": {story{members: eight, retried: true}, whole, NoReason},
+	})
+}
+
 var ordinaryCases = map[string]verdictCase{
 	"all answer":            {story{members: of(24, "R")}, whole, NoReason},
 	"an ordinary day":       {story{members: of(20, "r", 4, ".")}, whole, NoReason},

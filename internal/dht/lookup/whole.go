@@ -52,6 +52,8 @@ func (e *evidence) seatsFilled() bool {
 	switch {
 	case told >= max(seats, believed):
 		return filled > 0
+	case seats-told >= record.Quorum && e.mostLackedRoom():
+		return false // The unheard could be all the signers of a record that repair has brought to nobody else.
 	case e.size < record.Quorum:
 		return filled > threat.SybilShare*seats // They are no sample, so chance adds no Sybils.
 	}

@@ -1,12 +1,12 @@
 package storage
 
 import (
+	"maps"
 	"strconv"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/recent"
 )
 
 // The disk has only about when the peer last declined a record, since strangers choose how many it does.
@@ -17,11 +17,12 @@ const DeclinedKey = "declined"
 
 // declines is what a peer has turned away for want of room.
 type declines struct {
-	// points has when that last was at each, in Unix milliseconds.
-	points recent.Map[keyspace.Point, int64]
+	// points has when that last was at each, in Unix milliseconds. It may be nil.
+	points map[keyspace.Point]int64
 	// noted is as the disk has it. None was over a sweepPeriod later. It is zero once all are over.
 	noted time.Time
-	// anywhere is the latest that one of an earlier life can have been.
+	// anywhere is the latest that one can have been whose point is not known. It was in an earlier life, or points has
+	// had no room for it, or repair has given up before it came to it.
 	anywhere time.Time
 }
 
@@ -44,8 +45,17 @@ func (s *Server) RestoreDeclined(value string) {
 	s.declined.anywhere = time.UnixMilli(min(noted+sweepPeriod.Milliseconds(), now))
 }
 
+// DeclineRest notes that a neighbour may have further records that there is no room for, under any key.
+func (s *Server) DeclineRest() { s.declined.points, s.declined.anywhere = nil, s.env.Now() }
+
 func (s *Server) noteDeclined(point keyspace.Point) {
-	s.declined.points.Put(point, s.env.Now().UnixMilli())
+	if s.declined.points == nil {
+		s.declined.points = map[keyspace.Point]int64{}
+	}
+	s.declined.points[point] = s.env.Now().UnixMilli()
+	if len(s.declined.points) > declinedPoints {
+		s.DeclineRest()
+	}
 	if s.journal.Err() != nil {
 		return // It catches up once the disk takes writes again.
 	}
@@ -56,8 +66,9 @@ func (s *Server) noteDeclined(point keyspace.Point) {
 }
 
 func (s *Server) forgetDeclined() {
+	maps.DeleteFunc(s.declined.points, func(_ keyspace.Point, at int64) bool { return !s.isLately(time.UnixMilli(at)) })
 	if !s.declined.noted.IsZero() && s.env.Since(s.declined.noted) >= declinedFor+sweepPeriod {
-		s.declined.noted = time.Time{}
+		s.declined.noted, s.declined.points = time.Time{}, nil // A map never shrinks.
 		s.journal.Write(s.DeclinedEntry())
 	}
 }
@@ -67,9 +78,10 @@ func (s *Server) lackedRoom(point keyspace.Point) bool {
 	if s.journal.Err() != nil || s.journal.Low() != nil {
 		return true
 	}
-	last := s.declined.anywhere
-	if at, declined := s.declined.points.Get(point); declined {
-		last = time.UnixMilli(at)
-	}
-	return !last.IsZero() && s.env.Since(last) < declinedFor
+	at, declined := s.declined.points[point]
+	return s.isLately(s.declined.anywhere) || (declined && s.isLately(time.UnixMilli(at)))
+}
+
+func (s *Server) isLately(declined time.Time) bool {
+	return !declined.IsZero() && s.env.Since(declined) < declinedFor
 }
