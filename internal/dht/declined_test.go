@@ -3,11 +3,13 @@
 package dht
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -94,4 +96,29 @@ func (n *node) saysOutgrown(key int) (said bool) {
 	q := &rpc.Inquiry{Room: wire.MaxDatagram, Reply: func(b wire.Body) { said = b.(*wire.Answer).Outgrown }}
 	n.server.ServeGet(q, get, storage.Replica)
 	return said
+}
+
+func TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	signers, full, reader := w.nodes[:8:8], w.nodes[8:20:20], w.addBehindNAT()
+	for _, n := range full {
+		n.kill()
+		n.adjust = func(cfg *Config) { cfg.Quota = 1 }
+		n.start().awaitServing()
+	}
+	var saved []record.Record
+	for i, addresses := range [][][]byte{nil, longAddresses[:1], longAddresses, append(slices.Clone(longAddresses), make([]byte, 200))} {
+		in := provide(i)
+		in.Addresses = addresses
+		saved = append(saved, signers[0].save(in))
+	}
+	kill(signers[:7])
+	w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
+	for range 8 {
+		for _, r := range saved {
+			reader.expectWithin(5*time.Second, r.Key(), r)
+		}
+		w.run(10 * time.Second)
+	}
 }

@@ -31,6 +31,8 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 		return // The reader hears what it would if the member had been asked.
 	}
 	fetch.Get.Watch = 0 // The member would take us for the watcher.
+	// Only records are passed on, so the reader would never hear of one that has had no room. It has paid as much.
+	fetch.Get.Padded = true
 	asked := r.ask(q, wire.ForLookup, from, &fetch.Get, func(reply *wire.Packet) {
 		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
 			passed := &wire.Answer{Filling: answer.Filling}

@@ -8,11 +8,14 @@ At 48d5d43a it got 404. At 46615e54 it got 504 for 33 of 200 keys, although any 
 **Cause.** [A full holder says `outgrown`](x-full-holders-vouch.md) where it has declined a record, and readers then ask the silent through others. It failed to in two ways.
 It remembered only the last 2,048 to 4,096 points. And it counted on repair to offer each record again within the hour, but a session ends after a few that are declined. In a test, the holder never heard of 360 of 400 keys.
 
+With both mended, the script still missed 47 of 200 keys. A relay paid only for a reply with a record of the usual length, and passes on nothing but records. So a long one never reached the reader, whether or not any holder was full.
+
 **Fix.** When the table overflows, or a session with declined copies ends early, the holder says `outgrown` of every key for an hour. It already did so after a restart.
 A reader also calls no page whole while most replicas say so and eight seats are unheard, since those could be all the signers. In a small network the census already prevented that.
+A relay now pays for a whole datagram, as the reader has.
 
-**Tests.** `TestAHolderThatHasDeclinedMoreKeysThanItRemembersVouchesForNoneOfThem` in `internal/dht/storage`, `TestAFullHolderDoesNotVouchForKeysThatRepairHasNotComeTo` in `internal/dht`,
+**Tests.** `TestAHolderThatHasDeclinedMoreKeysThanItRemembersVouchesForNoneOfThem` in `internal/dht/storage`, `TestAFullHolderDoesNotVouchForKeysThatRepairHasNotComeTo` and `TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom` in `internal/dht`,
 and `TestFullHoldersDenyNothingWhileAllItsSignersMayBeUnheard` in `internal/dht/lookup`.
 
 **Cost.** While most of a replica set is full, every lookup there that meets a silent member takes the rounds with relays, and spot checks there fail. Before, that held only for the keys that were remembered.
-A hoarder who fills the stores can bring it about for all keys.
+A hoarder who fills the stores can bring it about for all keys. A relayed request that needs padding grows to a third of a datagram.
