@@ -21,6 +21,7 @@ func (p *Peer) assembleWatches() {
 	w.Watcher = watching.NewWatcher(p.env, p.ep, p.roll.Members, p.table)
 	w.courier = watching.NewCourier(w.Watcher, p.witness)
 	w.register = watching.NewRegister(p.env, w.courier.Send)
+	p.checker.BeginPage = w.Begin
 	w.register.Answer, p.server.Changed = p.pageFor, w.register.Changed
 }
 

@@ -24,6 +24,8 @@ type follower struct {
 	hints, lookups int
 	page           []record.Record
 	inDoubt        bool
+	// online has its lookups ask who is.
+	online bool
 	// After a time-out it looks again at retryAt, as a node's watches do.
 	retry   time.Duration
 	retryAt time.Time
@@ -49,7 +51,7 @@ func (f *follower) poll() {
 	retries := f.retry > 0 && !f.w.now.Before(f.retryAt)
 	if f.lookup == 0 && (retries || f.hints < len(f.results[f.watch])) {
 		f.hints, f.lookups = len(f.results[f.watch]), f.lookups+1
-		f.lookup = f.Lookup(f.clock(), Query{Key: f.key, Watched: true})
+		f.lookup = f.Lookup(f.clock(), Query{Key: f.key, Watched: true, Online: f.online})
 		f.drain()
 	}
 	f.w.after(20*time.Millisecond, f.poll)

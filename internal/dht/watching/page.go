@@ -12,7 +12,8 @@ import (
 )
 
 // A page is what one lookup of a watch has returned. Callers read on beyond the first if they have blocked some of its
-// owners. Notices and probes are judged by these pages alone, and by nothing that the watch has seen before.
+// owners, or ask who is online and none is. Notices and probes are judged by these pages alone, and by nothing that the
+// watch has seen before.
 type page struct {
 	wire.Page
 	// round is the watch's when the lookup began.
