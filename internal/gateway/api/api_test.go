@@ -164,11 +164,37 @@ func TestARecordThatExpiresBeforeTheReplyIsWrittenIsLeftOut(t *testing.T) {
 		err := h.lookUp(w, httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), func(lanternway.Query) (lanternway.Answer, error) {
 			return lanternway.Answer{Records: records}, nil
 		})
-		if len(records) == 1 && !errors.Is(err, lanternway.ErrTimedOut) {
-			t.Errorf("with nothing left, it sent %q (%v)", w.Body, err)
+		if w.Body.Len() > 0 || !hasOnlyUnconfirmed(err, len(records)-1) {
+			t.Errorf("of %d records, one of them expired, it sent %q (%v)", len(records), w.Body, err)
 		}
-		if len(records) == 2 && (err != nil || len(decode[Answer](t, w.Body.String()).Records) != 1) {
-			t.Errorf("it sent %q (%v)", w.Body, err)
+	}
+	w := httptest.NewRecorder()
+	err := h.lookUp(w, httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), func(lanternway.Query) (lanternway.Answer, error) {
+		return lanternway.Answer{Records: []lanternway.Record{expired, live}, Next: "more"}, nil
+	})
+	if err != nil || len(decode[Answer](t, w.Body.String()).Records) != 1 {
+		t.Errorf("of a page with a cursor it sent %q (%v)", w.Body, err)
+	}
+}
+
+// hasOnlyUnconfirmed reports whether err is the time-out of an answer that has lost a record on its way, and has so
+// many left.
+func hasOnlyUnconfirmed(err error, left int) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && errors.Is(err, lanternway.ErrTimedOut) && p.Reason == "just_expired" && len(p.Unconfirmed) == left
+}
+
+func TestAWatchSendsNoSettledPageThatHasLostARecordOnItsWay(t *testing.T) {
+	net, _ := startNetwork(t, 8)
+	h := &handlers{node: net.Nodes[0]}
+	live, expired := lanternway.Record{Seq: 1, Expires: time.Now().Add(time.Hour)}, lanternway.Record{Seq: 2, Expires: time.Now()}
+	for _, records := range [][]lanternway.Record{{expired, live}, {expired}} {
+		w := httptest.NewRecorder()
+		err := h.lookUpOrWatch(w, httptest.NewRequestWithContext(t.Context(), "GET", "/?watch=true", nil), nil, func(lanternway.Query) pages {
+			return func(yield func(lanternway.Answer, error) bool) { yield(lanternway.Answer{Records: records}, nil) }
+		})
+		if line := decode[Problem](t, w.Body.String()); err != nil || !hasOnlyUnconfirmed(&line, len(records)-1) {
+			t.Errorf("of %d records, one of them expired, it sent %q (%v)", len(records), w.Body, err)
 		}
 	}
 }
@@ -188,7 +214,7 @@ func TestARecordThatExpiresWhileTheReplyIsBeingWrittenIsLeftOut(t *testing.T) {
 		early := func(Early) { t.Error("the expired record came early") }
 		answer, err := NewClient(server.URL).FindPeer(t.Context(), lanternway.PeerKey{}, Query{Early: early})
 		server.Close()
-		if len(answer.Records) != len(records)-1 || errors.Is(err, lanternway.ErrTimedOut) != (len(records) == 1) {
+		if len(answer.Records) > 0 || !hasOnlyUnconfirmed(err, len(records)-1) {
 			t.Errorf("of %d records, one of them expired, it gave %d (%v)", len(records), len(answer.Records), err)
 		}
 	}

@@ -150,7 +150,7 @@ func (c *Client) lookUp(ctx context.Context, r request, keys []record.Key) (Answ
 		if err == nil {
 			dropped, err = answer.dropExpired(c.now())
 		}
-		if err != nil || !dropped || again {
+		if !dropped || again {
 			return answer, err
 		}
 		if r.early != nil {

@@ -43,15 +43,19 @@ func (c *Client) dropExpiredFrom(err error) {
 	}
 }
 
-// dropExpired reports whether it has left out any record. If that leaves nothing, it fails.
+// dropExpired reports whether it has left out any record. That may have been renewed, so an answer without a cursor
+// must not pass for whole. It then fails, and the others are the problem's unconfirmed records.
 func (a *Answer) dropExpired(now time.Time) (dropped bool, err error) {
 	n := len(a.Records)
 	a.Records = liveAt(now, a.Records)
 	dropped = len(a.Records) < n
-	if dropped && len(a.Records) == 0 && a.Next == "" {
-		return true, errExpired
+	if !dropped || a.Next != "" {
+		return dropped, nil
 	}
-	return dropped, nil
+	p := a.problem(errExpired)
+	p.Unconfirmed = a.Records[:min(len(a.Records), wire.MaxLimit)]
+	*a = Answer{Report: a.Report}
+	return true, p
 }
 
 // sendLine is sendLive for a line of a list. A record that has expired may have been renewed, so the others are then
@@ -99,13 +103,7 @@ func (c *Client) now() time.Time { return time.Now().Add(time.Duration(c.nodeAhe
 // its owner may have renewed it, so the others must not pass for all.
 func (c *Client) refresh(ctx context.Context, l *Lookup, q Query, keys []record.Key) {
 	l.Unconfirmed = liveAt(c.now(), l.Unconfirmed)
-	answer := Answer{Records: l.Records, Next: l.Next}
-	dropped, err := answer.dropExpired(c.now())
-	if !dropped {
-		return
+	if len(liveAt(c.now(), l.Records)) < len(l.Records) {
+		l.settle(c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)), keys))
 	}
-	if err == nil {
-		answer, err = c.lookUp(ctx, q.request("/v1/providers/"+url.PathEscape(l.Key)), keys)
-	}
-	l.settle(answer, err)
 }

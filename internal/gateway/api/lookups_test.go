@@ -18,8 +18,12 @@ func TestAClientChecksExpiryByTheNodesClock(t *testing.T) {
 		live, expired := Record{Seq: 1, Expires: now.Add(time.Hour)}, Record{Seq: 2, Expires: now.Add(-time.Hour)}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(timeHeader, time.Now().Add(ahead).Format(time.RFC3339Nano))
+			if r.URL.Path == "/v1/providers/b" {
+				send(w, Answer{Records: []Record{expired}, Settled: true})
+				return
+			}
 			if r.URL.Path != lookupsPath {
-				send(w, Answer{Records: []Record{expired, live}, Settled: true})
+				send(w, Answer{Records: []Record{expired, live}, Next: "more", Settled: true})
 				return
 			}
 			w.Header().Set("Content-Type", "application/x-ndjson")

@@ -51,7 +51,9 @@ func (h *handlers) lookUpOrWatch(
 			return h.unsettled(reportFrom(page), err)
 		}
 		answer := answerFrom(page)
-		_, _ = answer.dropExpired(h.node.Now()) // A watch looks again once a record has expired.
+		if _, err := answer.dropExpired(h.node.Now()); err != nil {
+			return err // A page follows, since a watch looks again once a record has expired.
+		}
 		return answer
 	})
 }
