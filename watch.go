@@ -38,7 +38,8 @@ func (n *Node) Watch(ctx context.Context, key Key, q Query) iter.Seq2[Answer, er
 
 // WatchContent is to [Node.FindContent] as Watch is to Find.
 func (n *Node) WatchContent(ctx context.Context, c Content, q Query) iter.Seq2[Answer, error] {
-	w := watch{Node: n, query: q, find: func(q Query) (Answer, error) { return n.FindContent(ctx, c, q) }}
+	w := watch{Node: n, subject: fmt.Sprintf("content %q", c.Keys), query: q}
+	w.find = func(ctx context.Context, q Query) (Answer, error) { return n.FindContent(ctx, c, q) }
 	for _, key := range c.Keys[:min(len(c.Keys), maxContentKeys)] {
 		// The first lookup reports what is wrong with c.
 		if under, err := key.providers(); err == nil {
@@ -50,7 +51,8 @@ func (n *Node) WatchContent(ctx context.Context, c Content, q Query) iter.Seq2[A
 
 // WatchPointer is to [Node.FindPointer] as Watch is to Find.
 func (n *Node) WatchPointer(ctx context.Context, owner PeerKey, label string, q Query) iter.Seq2[Answer, error] {
-	w := watch{Node: n, query: q, find: func(q Query) (Answer, error) { return n.FindPointer(ctx, owner, label, q) }}
+	w := watch{Node: n, subject: fmt.Sprintf("pointer %v/%s", owner, label), query: q}
+	w.find = func(ctx context.Context, q Query) (Answer, error) { return n.FindPointer(ctx, owner, label, q) }
 	if parsed, err := parseLabel(label); err == nil {
 		w.keys = []record.Key{record.PointerOf(owner, parsed)}
 	}
@@ -59,16 +61,19 @@ func (n *Node) WatchPointer(ctx context.Context, owner PeerKey, label string, q 
 
 // WatchPeer is to [Node.FindPeer] as Watch is to Find.
 func (n *Node) WatchPeer(ctx context.Context, key PeerKey, q Query) iter.Seq2[Answer, error] {
-	find := func(q Query) (Answer, error) { return n.FindPeer(ctx, key, q) }
-	return watch{Node: n, keys: []record.Key{record.AddressOf(key)}, query: q, find: find}.pages(ctx)
+	w := watch{Node: n, subject: fmt.Sprint("peer ", key), keys: []record.Key{record.AddressOf(key)}, query: q}
+	w.find = func(ctx context.Context, q Query) (Answer, error) { return n.FindPeer(ctx, key, q) }
+	return w.pages(ctx)
 }
 
 // A watch is what one caller waits for.
 type watch struct {
 	*Node
-	keys  []record.Key
-	query Query
-	find  func(Query) (Answer, error)
+	// subject is the same for two watches only if their find is.
+	subject string
+	keys    []record.Key
+	query   Query
+	find    func(context.Context, Query) (Answer, error)
 }
 
 func (w watch) pages(ctx context.Context) iter.Seq2[Answer, error] {
@@ -135,21 +140,14 @@ type refusedWatch struct{ error }
 
 func (e refusedWatch) Unwrap() error { return e.error }
 
-// look makes one lookup. It takes its turn as those of a list do, since a thousand watches may begin at once.
+// look returns the page as it is now.
 func (w watch) look(ctx context.Context, hints <-chan dht.Result) (Answer, error) {
 	if len(hints) > 0 {
 		if hint := <-hints; hint.Err != nil {
 			return Answer{}, refusedWatch{hint.Err}
 		}
 	}
-	if !w.listTurns.take(ctx) {
-		return Answer{}, w.ended(ctx)
-	}
-	began := time.Now()
-	defer func() { w.listTurns.giveBack(time.Since(began)) }()
-	q := w.query
-	q.watched = true
-	page, err := w.find(q)
+	page, err := w.lookTogether(ctx)
 	if errors.Is(err, ErrNotFound) {
 		return page, nil
 	}

@@ -126,7 +126,7 @@ func TestAWatchOutlastsADiskThatFailsForAWhile(t *testing.T) {
 	under, err := key.providers()
 	check(t, err)
 	failures := 2
-	w := watch{Node: n, keys: []record.Key{under}, find: func(Query) (Answer, error) {
+	w := watch{Node: n, keys: []record.Key{under}, find: func(context.Context, Query) (Answer, error) {
 		if failures--; failures >= 0 {
 			return Answer{}, ErrDisk
 		}
