@@ -1,0 +1,20 @@
+# PG2: the oldest providers lose their places on the first page when members join
+
+**Found by** a model that tested pages and watches, on real processes. It has three causes, of which the first is fixed. None needs a liar, and the cursor still reaches every owner.
+
+## Earlier owners have expired
+
+**How it showed.** 35 owners had expired, 30 were live, and the community grew from 9 members to 32. Nearly every first page then lacked some of the ten oldest, for good (`keeping/expired-owners-cost-seniors`).
+
+**Cause.** A newcomer sizes its poll for a key's order by the copies that it has, and repair leaves out those that are over. The old holders still listed those first, so their answers ended before the live seniors.
+
+**Fix.** A Recall leaves out the same copies as repair. It costs nothing.
+
+**Test.** `TestSeniorsKeepTheirPlacesIfMembersJoinAfterEarlierOwnersHaveExpired` in `internal/dht`.
+
+## Still open
+
+No cure has been tried for these. Their tests are in `internal/dht/seniors_test.go`, and are expected to fail.
+
+- **lone-order** (`keeping/one-survivor-loses-seniors`). A poll needs three voters. If one holder knows the order, each newcomer gives up after three polls and takes the order in which repair brought the owners. Believing the one voter would let a lone liar choose the order.
+- **library-seniors** (`keeping/shared-library-costs-seniors`). A newcomer may poll 256 keys at once, and then one in 10 s. Meanwhile it gives readers the order of repair, and newcomers outvote those who know. A cure needs an answer that says that its order is not known, which readers then leave out of the vote.
