@@ -28,8 +28,8 @@ type home struct {
 	members []*rpctest.Node
 	// honest is what honest holders have. lying has older versions of the same owners, and owners of the liars' own.
 	honest, lying *storage.Store
-	// offline has the records of the owners who are. If short is set, all first pages come from there and say that there
-	// is more, as a cache's do when the others have left and come back.
+	// offline has the records of the owners who are. If it has any and short is set, all first pages come from there and
+	// say that there is more, as a cache's do when the others have left and come back.
 	offline *storage.Store
 	short   bool
 	// newest has the latest version of every owner, and saved are those that honest holders have.
@@ -91,7 +91,7 @@ func (h *home) serve(member *rpctest.Node, store *storage.Store, alter func(*wir
 		switch m := q.Body.(type) {
 		case *wire.Get:
 			a, ok := store.Answer(h.Now(), m, q.Room)
-			if h.short && m.After == 0 && m.Limit > 0 {
+			if isFirst := m.After == 0 && m.Limit > 0; isFirst && h.short && h.offline.Bytes() > 0 {
 				a, ok = h.offline.Answer(h.Now(), m, q.Room)
 				if ok {
 					a.More, a.Whole = true, false
