@@ -33,7 +33,7 @@ type storedCap struct {
 func readCap(cfg Config, network *Network) (*capSetting, error) {
 	s := &capSetting{path: filepath.Join(cfg.Dir, files.CapName), configured: cfg.UploadCap}
 	var stored storedCap
-	text, err := os.ReadFile(s.path)
+	text, err := files.Read(s.path)
 	if err == nil {
 		err = json.Unmarshal(text, &stored)
 	}
@@ -47,7 +47,7 @@ func readCap(cfg Config, network *Network) (*capSetting, error) {
 	case stored.InPlaceOf == cfg.UploadCap:
 		cfg.UploadCap = stored.Bytes
 	default:
-		_ = os.Remove(s.path) // It is passed over all the same.
+		_ = files.Remove(s.path) // It is passed over all the same.
 	}
 	s.bytes.Store(int64(cfg.uploadCap(network)))
 	return s, nil

@@ -163,7 +163,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	o.tracker.serve(ctx, node, leases, log)
 	torrents := tracker.New(node, leases, rule)
 	router := ipfs.New(node, leases, rule)
-	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()
+	saveRefusals := refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)
 	if err := router.RememberKuboIn(filepath.Join(o.config.Dir, ipfs.KuboFileName)); err != nil {
 		log.Warn(`Kubo gets no introductions until you run "lanternway attach kubo" again`, "error", err)
 	}
@@ -182,6 +182,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 
 	<-ctx.Done()
 	defer log.Info("stopped")
+	saveRefusals() // The node must still have its folder.
 	lists.Close()
 	rule.Close() // A node that has stopped has no addresses, which would look like a change.
 	return node.Close()

@@ -29,6 +29,12 @@ type mender interface {
 	Replace(entries iter.Seq[dht.Entry]) error
 }
 
+// A movable is a mender that a mount or a restore can take away while nothing is being written.
+type movable interface {
+	// Glance finds that out cheaply. The disk is then Damaged.
+	Glance()
+}
+
 // An archive is a Disk that can answer the questions among entries that it has written.
 type archive interface {
 	Answer(entries []dht.Entry) []disk.Answer
@@ -41,6 +47,8 @@ const (
 	closeWait = 20 * time.Second
 	// checkPeriod is how often the disk is read back, to find damage while the core still has everything in memory.
 	checkPeriod = time.Hour
+	// glancePeriod is how long an idle node may take to notice that its folder has changed.
+	glancePeriod = 3 * time.Second
 	// maxBacklog is how many writes may wait before the disk counts as failed,
 	// which is what stops the core from making more.
 	maxBacklog = 1 << 16
@@ -89,7 +97,7 @@ func (d *Driver) write(ctx context.Context) {
 	// While retry is set the disk is in trouble, and what failed waits for it.
 	var retry <-chan time.Time
 	var syncs timer.Bucket
-	checks := time.Tick(checkPeriod)
+	checks, glances := time.Tick(checkPeriod), time.Tick(glancePeriod)
 	for {
 		written := d.written
 		if !d.mend() || !d.commit() {
@@ -97,17 +105,32 @@ func (d *Driver) write(ctx context.Context) {
 		} else if retry == nil {
 			retry = d.tidy()
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-written:
-			d.gather(ctx, &syncs)
-		case <-retry:
-			retry = nil
-		case <-checks:
-			d.check()
+		for idle := true; idle; {
+			idle = false
+			select {
+			case <-ctx.Done():
+				return
+			case <-written:
+				d.gather(ctx, &syncs)
+			case <-retry:
+				retry = nil
+			case <-checks:
+				d.check()
+			case <-glances:
+				idle = !d.hasMoved()
+			}
 		}
 	}
+}
+
+// hasMoved reports whether a glance finds that the disk has just been taken away.
+func (d *Driver) hasMoved() bool {
+	m, ok := d.disk.(movable)
+	if !ok || d.damaged() {
+		return false
+	}
+	m.Glance()
+	return d.damaged()
 }
 
 // gather waits until the backlog is worth a sync. syncs is run up by those that nobody has waited for.

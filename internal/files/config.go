@@ -60,7 +60,7 @@ func Token(path string) (string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		text = []byte(rand.Text() + "\n")
 		if err = MakeFolder(filepath.Dir(path)); err == nil {
-			err = Replace(path, 0o600, func(f *os.File) error {
+			err = create(path, 0o600, func(f *os.File) error {
 				_, err := f.Write(text)
 				return err
 			})

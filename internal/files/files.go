@@ -8,10 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -29,6 +26,7 @@ const (
 	CapName      = "upload-cap.json"
 	LeasesName   = "leases.jsonl"
 	FoundingName = "new-community"
+	LockName     = "lock"
 )
 
 // An Error says what is wrong with a file, and where.
@@ -47,62 +45,6 @@ func (e *Error) Error() string {
 }
 
 func (e *Error) Unwrap() error { return e.Err }
-
-// Replace makes path hold what write writes. After a crash or a power cut at
-// any instant, it holds either that or what it held before.
-func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
-	// The name is fixed so that crashes leave one stray file at most.
-	temp := path + ".new"
-	_ = os.Remove(temp) // If it is still in the way, OpenFile says so.
-	f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, perm)
-	if err != nil {
-		return err
-	}
-	if err = write(f); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = os.Rename(temp, path)
-	}
-	if err != nil {
-		_ = os.Remove(temp) // The first error is the one worth reporting.
-		return err
-	}
-	return SyncFolder(filepath.Dir(path))
-}
-
-// MakeFolder makes a folder that is private to its user and survives a power
-// cut, and likewise any above it that are missing.
-func MakeFolder(dir string) error {
-	dir = filepath.Clean(dir)
-	parent := filepath.Dir(dir)
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
-		return err
-	}
-	if err := MakeFolder(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return SyncFolder(parent)
-}
-
-// SyncFolder makes the names in dir durable.
-func SyncFolder(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // It has no way to, and NTFS journals names by itself.
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	err = f.Sync()
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		err = nil // Nor have some shared folders and network drives.
-	}
-	return errors.Join(err, f.Close())
-}
 
 func writeText(path string, perm os.FileMode, heading string, text []byte) error {
 	return Replace(path, perm, func(f *os.File) error {

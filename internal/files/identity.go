@@ -35,14 +35,32 @@ func (i Identity) ID() identity.ID { return identity.ID{Key: i.Secret.Key(), Pos
 // ReadIdentity reads an identity file. Like ssh, it refuses one that other
 // users can get at. What is wrong with the file is an *Error.
 func ReadIdentity(path string) (Identity, error) {
-	info, err := os.Stat(path)
+	info, err := stat(path)
 	if err != nil {
 		return Identity{}, err
 	}
 	if info.Mode()&0o077 != 0 && keepsModes(filepath.Dir(path)) {
 		return Identity{}, &Error{Path: path, Err: fmt.Errorf("other users can get at this secret key; run: chmod 600 %s", path)}
 	}
-	text, err := readText(path)
+	file, err := Open(path, os.O_RDONLY)
+	if err != nil {
+		return Identity{}, err
+	}
+	return identityOf(path, file)
+}
+
+// keyIn returns the key in an identity file, or zero if that cannot be read. It is for the check that Open makes.
+func keyIn(path string) identity.Key {
+	if file, err := os.Open(path); err == nil {
+		if self, err := identityOf(path, file); err == nil {
+			return self.Secret.Key()
+		}
+	}
+	return identity.Key{}
+}
+
+func identityOf(path string, file *os.File) (Identity, error) {
+	text, err := textOf(path, file)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -75,24 +93,24 @@ func keepsModes(dir string) bool {
 }
 
 // Write replaces the file at path with i, for only its user to read.
-func (i Identity) Write(path string) error {
+func (i Identity) Write(path string) error { return Replace(path, 0o600, i.write) }
+
+func (i Identity) write(file *os.File) error {
 	f := identityFile{hex32(i.Network), i.Secret.Key(), i.Position.String(), hex32(i.Secret), i.Stamp}
 	text, err := toml.Marshal(f)
 	if err != nil {
 		return err
 	}
-	return Replace(path, 0o600, func(file *os.File) error {
-		heading := "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.\n"
-		if i.Unused {
-			own, err := FingerprintOf(file.Name())
-			if err != nil {
-				return err
-			}
-			heading += unusedMark(own)
+	heading := "# A Lanternway identity. Keep it secret: whoever has it can publish as this peer.\n"
+	if i.Unused {
+		own, err := FingerprintOf(file.Name())
+		if err != nil {
+			return err
 		}
-		_, err := fmt.Fprintf(file, "%s\n%s", heading, text)
-		return err
-	})
+		heading += unusedMark(own)
+	}
+	_, err = fmt.Fprintf(file, "%s\n%s", heading, text)
+	return err
 }
 
 // unusedMark returns the line by which a file says that its identity is unused. It is a comment, so that readers of the

@@ -102,7 +102,7 @@ func (n *Names) Steps() uint64 { return n.steps.Load() }
 
 // scan visits the names in the file in order, each with the offset of its line.
 func (n *Names) scan(visit func(key, name string, offset int64)) error {
-	f, err := os.Open(n.path)
+	f, err := Open(n.path, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -228,7 +228,7 @@ func (n *Names) Add(names map[string]string) error {
 	if len(offsets) == 0 {
 		return nil
 	}
-	f, err := os.OpenFile(n.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	f, err := Open(n.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,15 @@ const maxText = 1 << 20
 
 // readText reads a file that a person may have saved, in any editor.
 func readText(path string) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := Open(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
+	return textOf(path, f)
+}
+
+// textOf is readText for a file that is open, and closes it.
+func textOf(path string, f *os.File) ([]byte, error) {
 	defer f.Close()
 	limited := &io.LimitedReader{R: f, N: maxText + 1}
 	text, err := usertext.ReadAll(limited)

@@ -83,7 +83,11 @@ func (s *Store) rewrite(pause func() bool) error {
 		return err
 	}
 	s.head, s.live, s.size = w.head, live.size, w.head.end
-	s.file, err = s.system.Open(s.path, os.O_RDWR)
+	file, err := s.system.Open(s.path, os.O_RDWR)
+	if err == nil {
+		s.use(file, s.head)
+	}
+	s.lost = s.lost || err != nil
 	return err
 }
 
@@ -99,7 +103,10 @@ func (s *Store) takeOver(from head, w *logWriter) error {
 	if err := w.finish(); err != nil {
 		return err
 	}
-	s.head = head{} // Either log may be the one that is opened next.
+	if err := s.checkPlace(); err != nil {
+		return err
+	}
+	s.head, s.onDisk, s.birth = head{}, head{}, "" // Either log may be the one that is opened next.
 	return s.closeFile()
 }
 
@@ -135,7 +142,11 @@ func (p *pausing) ReadAt(b []byte, offset int64) (int, error) {
 func (s *Store) replace(read func(keep func(dht.Entry)) error) error {
 	err := s.system.Replace(s.path, func(f File) error {
 		w := newLogWriter(f)
-		return cmp.Or(read(w.add), w.finish())
+		if err := cmp.Or(read(w.add), w.finish(), s.checkOwn()); err != nil {
+			return err
+		}
+		s.onDisk, s.birth = head{}, "" // After an error, either log may be there.
+		return nil
 	})
 	if err == nil {
 		s.head = head{}
@@ -176,9 +187,10 @@ func (w *logWriter) flush() {
 	w.head.end, w.frames, w.failure = w.head.end+int64(n), w.frames[:0], cmp.Or(w.failure, err)
 }
 
+// finish syncs too, so that no time passes between the last look at the old log and its replacement.
 func (w *logWriter) finish() error {
 	w.endFrame()
 	w.flush()
 	_, err := w.file.WriteAt(w.head.bytes(), 0)
-	return cmp.Or(w.failure, err)
+	return cmp.Or(w.failure, err, w.file.Sync())
 }

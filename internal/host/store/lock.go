@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/lanternway/lanternway/internal/files"
 )
 
 // A folderLock keeps a second node out of a data folder. It locks the file "lock", and also the folder itself, since
@@ -14,7 +16,7 @@ import (
 type folderLock struct{ file, folder *flock.Flock }
 
 func newFolderLock(dir string) folderLock {
-	return folderLock{flock.New(filepath.Join(dir, "lock")), flock.New(dir, flock.SetFlag(os.O_RDONLY))}
+	return folderLock{flock.New(filepath.Join(dir, files.LockName)), flock.New(dir, flock.SetFlag(os.O_RDONLY))}
 }
 
 // take fails with ErrInUse if another node has the folder at each of its tries, which are spread over lockWait. It

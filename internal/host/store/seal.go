@@ -27,6 +27,8 @@ const (
 )
 
 type seal struct {
+	// prefix begins the names of the seals that have been made since the store was opened, and of no others.
+	prefix string
 	// logged is the value under sealKey. It is empty for a new log, and for that of a release without seals.
 	logged string
 	// next is a seal that has been made, and is not yet known to be in the log.
@@ -37,6 +39,10 @@ type seal struct {
 	inUse bool
 	tried time.Time
 }
+
+func newSeal() seal { return seal{prefix: sealPrefix + randomName()} }
+
+func randomName() string { return strings.ToLower(rand.Text()[:8]) }
 
 func isSeal(shelf disk.Shelf, key string) bool { return shelf == disk.Peers && key == sealKey }
 
@@ -71,7 +77,7 @@ func (s *Store) reseal() {
 }
 
 func (s *Store) makeSeal() (string, error) {
-	dir, name := filepath.Dir(s.path), sealPrefix+strings.ToLower(rand.Text()[:8])
+	dir, name := filepath.Dir(s.path), s.seal.prefix+randomName()
 	file, err := s.system.Open(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return "", err
@@ -79,7 +85,7 @@ func (s *Store) makeSeal() (string, error) {
 	err = errors.Join(file.Sync(), file.Close(), s.system.SyncFolder(dir))
 	made, unread := s.describeSeal(name)
 	if err = errors.Join(err, unread); err != nil {
-		_ = os.Remove(file.Name()) // The first error says more.
+		_ = files.Remove(file.Name()) // The first error says more.
 		return "", err
 	}
 	return made, nil
@@ -109,12 +115,17 @@ func (s *Store) sealLogged() {
 	}
 	s.seal.logged = s.seal.next
 	s.seal.next = ""
-	dir := filepath.Dir(s.path)
 	current, _, _ := strings.Cut(s.seal.logged, " ")
-	found, _ := os.ReadDir(dir) // The next seal clears up what this one leaves.
+	s.removeSeals(current)
+}
+
+// removeSeals removes all but the one with a name.
+func (s *Store) removeSeals(current string) {
+	dir := filepath.Dir(s.path)
+	found, _ := files.List(dir) // The next seal clears up what this one leaves.
 	for _, f := range found {
 		if strings.HasPrefix(f.Name(), sealPrefix) && f.Name() != current {
-			_ = os.Remove(filepath.Join(dir, f.Name()))
+			_ = files.Remove(filepath.Join(dir, f.Name()))
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (s *segment) close() error {
 
 func (s *segment) remove() error {
 	_ = s.close() // Nothing in it is needed, and Windows cannot delete an open file.
-	remove := os.Remove
+	remove := files.Remove
 	if s.scratched { // Its bad sectors would otherwise go to the next file.
 		remove = func(path string) error { return os.Rename(path, path+salvagedSuffix) }
 	}

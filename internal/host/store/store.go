@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/files"
 )
 
 // Name is the name of the log in a data folder.
@@ -34,8 +35,6 @@ var (
 	ErrNewer   = errors.New("the data folder is of a newer release")
 	ErrCorrupt = errors.New("the store is corrupt")
 )
-
-var errGone = errors.New("the store or its lock has been deleted or replaced")
 
 const (
 	// reserve is how much disk the log holds beyond its end. When the disk fills
@@ -55,14 +54,20 @@ const (
 type Store struct {
 	system System
 	path   string
+	folder *files.Folder
 	lock   folderLock
-	// folder and locked are the folder and the lock's file, as they were when it was locked.
-	folder, locked fs.FileInfo
+	// locked is the lock's file, as it was when it was locked.
+	locked fs.FileInfo
 
 	file File // nil if it could not be opened again after compaction
 	head head
-	size int64 // of the file, with the reserve
-	live int64 // what the log would shrink to, when that was last known
+	// onDisk is the head as the file has it, which may claim less. birth is the file's. Both are zero if unknown.
+	onDisk head
+	birth  string
+	// blank says that Open has made the log from nothing, and that it has had no entry since.
+	blank bool
+	size  int64 // of the file, with the reserve
+	live  int64 // what the log would shrink to, when that was last known
 	// damaged says that the log could not be read back, and lost that the whole folder may have been away since it was locked.
 	damaged, lost bool
 
@@ -90,17 +95,17 @@ func OpenOn(system System, dir string) (*Store, error) {
 }
 
 func openUnsealed(system System, dir string) (*Store, error) {
-	s := &Store{system: system, path: filepath.Join(dir, Name), lock: newFolderLock(dir)}
-	err := s.lock.take()
-	if errors.Is(err, ErrInUse) {
-		return nil, fmt.Errorf("%w: another node runs in %s; stop it, or give this one a folder of its own", ErrInUse, dir)
-	}
+	folder, err := files.Hold(dir)
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
+		return nil, err
 	}
-
-	s.noteLock()
-	if _, err = os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
+	s := &Store{system: system, path: filepath.Join(dir, Name), folder: folder, seal: newSeal()}
+	switch err = s.takeLock(); {
+	case errors.Is(err, ErrInUse):
+		err = fmt.Errorf("%w: another node runs in %s; stop it, or give this one a folder of its own", ErrInUse, dir)
+	case err != nil:
+		err = fmt.Errorf("cannot lock the data folder: %w", err)
+	case files.Absent(s.path):
 		err = s.begin()
 	}
 	if err == nil {
@@ -122,7 +127,8 @@ func openUnsealed(system System, dir string) (*Store, error) {
 func (s *Store) begin() error {
 	old, err := readDamaged(s.system, s.path+damagedSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s.Replace(func(func(dht.Entry) bool) {})
+		s.blank = true
+		return s.replace(func(func(dht.Entry)) error { return nil })
 	}
 	if err == nil {
 		err = s.replace(func(keep func(dht.Entry)) error {
@@ -203,22 +209,6 @@ func (s *Store) Check() {
 	_ = s.vault.putBack() // The next check tries again.
 }
 
-// inPlace reports whether the next start would find the file that is being written to, and the lock that guards it.
-func (s *Store) inPlace() bool {
-	open, _ := s.file.Stat()
-	return names(s.path, open) && names(s.lock.file.Path(), s.locked)
-}
-
-func names(path string, file fs.FileInfo) bool {
-	named, err := os.Stat(path)
-	return err == nil && os.SameFile(named, file)
-}
-
-func (s *Store) noteLock() {
-	s.folder, _ = os.Stat(filepath.Dir(s.path))
-	s.locked, _ = os.Stat(s.lock.file.Path())
-}
-
 // Damaged reports whether the log could not be read back. Then it takes no writes until it is replaced.
 func (s *Store) Damaged() bool { return s.damaged }
 
@@ -226,6 +216,7 @@ func (s *Store) Damaged() bool { return s.damaged }
 // log goes, since that may have the only other copy.
 func (s *Store) Replace(entries iter.Seq[dht.Entry]) error {
 	_ = s.closeFile() // Nothing in it is needed any more.
+	s.lost, s.blank = true, false
 	if err := s.regain(); err != nil {
 		return err
 	}
@@ -255,11 +246,11 @@ func (s *Store) Write(entries []dht.Entry) error {
 	if err := s.reopen(); err != nil {
 		return err
 	}
+	if err := s.checkPlace(); err != nil {
+		return err
+	}
+	s.blank = s.blank && len(entries) == 0
 	if slices.ContainsFunc(entries, besideLog) {
-		if !s.inPlace() { // The folder may be a bare mount point.
-			s.damaged = true
-			return s.failed(errGone)
-		}
 		err := s.writeBeside(entries)
 		entries = slices.DeleteFunc(slices.Clone(entries), besideLog)
 		if err != nil || len(entries) == 0 {
@@ -277,15 +268,16 @@ func (s *Store) Write(entries []dht.Entry) error {
 	if err != nil {
 		return s.failed(err)
 	}
-	if !s.inPlace() {
-		s.damaged = true
-		return s.failed(errGone)
+	if err := s.checkPlace(); err != nil {
+		return err
 	}
 	s.head.end += int64(len(frame))
 	s.size = max(s.size, s.head.end)
 	// The head follows the sync, so it never claims more than is durable. It may
 	// claim less, so it needs no sync of its own and its failure loses nothing.
-	_, _ = s.file.WriteAt(s.head.bytes(), 0)
+	if _, err := s.file.WriteAt(s.head.bytes(), 0); err == nil {
+		s.onDisk = s.head
+	}
 	s.sealLogged()
 	return nil
 }
@@ -328,6 +320,9 @@ func (s *Store) Tidy() error {
 	if s.size >= s.head.end+reserve {
 		return nil
 	}
+	if err := s.checkPlace(); err != nil {
+		return err
+	}
 	size := s.head.end + reserve + growth
 	err := extend(s.file, s.size, size)
 	if err == nil {
@@ -349,31 +344,16 @@ func (s *Store) failed(err error) error {
 	return err
 }
 
-// regain locks the folder again after a failure. Another folder in its place, without the lock's file, may be a bare mount point.
-func (s *Store) regain() error {
-	if !s.lost {
-		return nil
-	}
-	if _, err := os.Stat(s.lock.file.Path()); err != nil && !names(filepath.Dir(s.path), s.folder) {
-		return err
-	}
-	_ = s.lock.release() // It may have died with the disk.
-	s.lock = newFolderLock(filepath.Dir(s.path))
-	if err := s.lock.take(); err != nil {
-		return err
-	}
-	s.noteLock()
-	s.lost = false
-	return nil
-}
-
 // Close releases the folder.
 func (s *Store) Close() error {
 	s.reseal() // So any copy that was made while it was open is outdated.
 	return s.release()
 }
 
-func (s *Store) release() error { return errors.Join(s.closeFile(), s.vault.close(), s.lock.release()) }
+func (s *Store) release() error {
+	defer s.folder.Release()
+	return errors.Join(s.closeFile(), s.vault.close(), s.lock.release())
+}
 
 // Newer returns the error for a store in dir that is whole, and that this release cannot make sense of for the given reason.
 func Newer(dir string, reason error) error {
@@ -399,18 +379,21 @@ func (s *Store) reopen() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.file = file
 	return nil
 }
 
-// confirm makes the log durable as it has been read. Its last frames, or its very name, may be in the system's cache
-// alone.
+// confirm makes the log durable as it has been read, and then uses file for it. Its last frames, or its very name, may
+// be in the system's cache alone.
 func (s *Store) confirm(file File) error {
 	written, err := headOf(io.NewSectionReader(file, 0, headSize))
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeAgain(file, written.end, s.head.end), s.system.SyncFolder(filepath.Dir(s.path)))
+	err = errors.Join(writeAgain(file, written.end, s.head.end), s.system.SyncFolder(filepath.Dir(s.path)))
+	if err == nil {
+		s.use(file, written)
+	}
+	return err
 }
 
 func (s *Store) closeFile() (err error) {

@@ -36,7 +36,7 @@ type OS struct{}
 
 // Open opens a file, or makes one that is private to its user.
 func (OS) Open(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, flags, 0o600)
+	file, err := files.Open(path, flags)
 	if err != nil {
 		return nil, err
 	}

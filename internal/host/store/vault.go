@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/files"
 )
 
 // VaultName is the folder, beside the log, that has the segments of a large store.
@@ -36,8 +36,8 @@ type vault struct {
 // open finds the segments of an earlier life.
 func (v *vault) open(system System, dir string) error {
 	v.system, v.dir, v.segments = system, dir, map[uint64]*segment{}
-	listed, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	listed, err := files.List(dir)
+	if files.Absent(dir) {
 		return nil
 	}
 	if err != nil {
@@ -113,7 +113,7 @@ func (v *vault) write(entries []dht.Entry) error {
 // writeOrSpare is write, but tries once more without the spare file. Systems differ in their errors for a full disk.
 func (v *vault) writeOrSpare(entries []dht.Entry) error {
 	err := v.write(entries)
-	if err != nil && os.Remove(filepath.Join(v.dir, spareName)) == nil {
+	if err != nil && files.Remove(filepath.Join(v.dir, spareName)) == nil {
 		return v.write(entries)
 	}
 	return err
