@@ -208,6 +208,7 @@ func (c *Catalog) write(entries []folder.Entry, versions []folder.Sum) ([]folder
 // replaceHidden writes under a hidden name first, so that the folder never shows half of a file.
 func replaceHidden(path string, write func(*os.File) error) error {
 	hidden := filepath.Join(filepath.Dir(path), "."+filepath.Base(path))
+	_ = os.Remove(hidden) // A link of that name must not be followed out of the folder.
 	if err := files.Replace(hidden, 0o644, write); err != nil {
 		return err
 	}

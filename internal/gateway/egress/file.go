@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/origin"
 )
 
@@ -39,7 +39,7 @@ func (r *Rule) load(path string) error {
 	s := &r.state
 	*s = state{Known: origin.None()}
 	var old earlierState
-	text, err := os.ReadFile(path)
+	text, err := files.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.Format = format
 		text, _ = json.Marshal(s)

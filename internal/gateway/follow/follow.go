@@ -101,7 +101,7 @@ func Open(node *lanternway.Node, dir string, log *slog.Logger) (*Follower, error
 
 func open(path string, from source, block func([]lanternway.PeerKey), log *slog.Logger) (*Follower, error) {
 	var saved []List
-	text, err := os.ReadFile(path)
+	text, err := files.Read(path)
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}

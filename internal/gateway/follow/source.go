@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/fetch"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/host/proxy"
 	"github.com/lanternway/lanternway/internal/network"
 )
@@ -89,7 +90,7 @@ func (p providers) policy(viaGateways bool) fetch.Policy {
 
 // download reads the list that a target's sources have.
 func download(ctx context.Context, policy fetch.Policy, scratch string, t fetch.Target) ([]lanternway.PeerKey, error) {
-	if err := os.MkdirAll(scratch, 0o700); err != nil {
+	if err := files.MakeFolder(scratch); err != nil {
 		return nil, err
 	}
 	dir, err := os.MkdirTemp(scratch, "")

@@ -72,7 +72,7 @@ func (a *attachment) set(k Kubo) error {
 // It must come before any request. After an error none is attached.
 func (rt *Router) RememberKuboIn(path string) error {
 	rt.attached.path = path
-	text, err := os.ReadFile(path)
+	text, err := files.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -61,7 +61,7 @@ type filed struct {
 }
 
 func (t *Table) migrate(self lanternway.PeerKey, path string) error {
-	text, err := os.ReadFile(path)
+	text, err := files.Read(path)
 	hasFile := err == nil
 	if !hasFile && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -82,7 +82,7 @@ func (t *Table) migrate(self lanternway.PeerKey, path string) error {
 		}
 	})
 	if hasFile && t.Sync(context.Background()) == nil {
-		return os.Remove(path)
+		return files.Remove(path)
 	}
 	return nil
 }
