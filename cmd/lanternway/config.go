@@ -110,6 +110,11 @@ func exists(path string) bool {
 // defaultConfig returns where this system keeps a user's settings, or "" if it has no such place.
 func defaultConfig() string {
 	base, err := os.UserConfigDir()
+	if err != nil && runtime.GOOS != "windows" {
+		// The XDG specification says to ignore a relative path, such as one whose tilde no shell has expanded.
+		base, err = os.UserHomeDir()
+		base = filepath.Join(base, ".config")
+	}
 	if err != nil {
 		return ""
 	}

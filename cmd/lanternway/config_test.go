@@ -22,3 +22,14 @@ func TestAConfigFileBehindABrokenLinkIsNotTakenForNone(t *testing.T) {
 		}
 	}
 }
+
+// A unit, a crontab and /etc/environment leave a tilde as it is.
+func TestARelativeConfigHomeIsIgnored(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	usual := defaultConfig()
+	t.Setenv("XDG_CONFIG_HOME", "~/.config")
+	if got := defaultConfig(); got != usual || got == "" {
+		t.Errorf("the config file is %q, and not %q", got, usual)
+	}
+}
