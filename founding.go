@@ -13,19 +13,17 @@ import (
 
 // A community is new only by an explicit marker. A node that merely knows nobody may have lost its members.
 
-// markFounding tells the store if this start founds a community. That takes an unused identity with nobody to join
-// through, or else the operator's word, which is a file in the data folder.
-func (cfg Config) markFounding(saved *store.Store, first bool) error {
+// markFounding tells the store if the operator has declared the community new, by a file in the data folder. The other
+// marker is an unused identity, which the core weighs against what the store remembers.
+func (cfg Config) markFounding(saved *store.Store) error {
 	path := filepath.Join(cfg.Dir, files.FoundingName)
-	_, err := os.Stat(path)
-	declared := err == nil && !cfg.light
-	if !first && !declared {
+	if _, err := os.Stat(path); err != nil || cfg.light {
 		return nil
 	}
-	if err := saved.Write([]dht.Entry{disk.Founding(true)}); err != nil || !declared {
+	if err := saved.Write([]dht.Entry{disk.Founding(true)}); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(path), files.SyncFolder(cfg.Dir))
+	return errors.Join(files.Remove(path), files.SyncFolder(cfg.Dir))
 }
 
 // useUp returns what a node is to do when it first meets another peer, or nil. From then on there may be records that

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -51,7 +50,7 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		network = &raised
 	}
 	if last != nil && last.ID() == network.ID() {
-		network = keepingNames(network, last)
+		network = keepingPeers(network, last)
 	}
 	self, err := identityIn(ctx, cfg, network, disk)
 	if err != nil || reflect.DeepEqual(network, last) {
@@ -63,6 +62,23 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		return network, self, nil
 	}
 	return network, self, err
+}
+
+// keepingPeers adds to network what the last link has told. A community's file names no members, which does not say
+// that there are none. A link whose count has been removed by hand does say who is left.
+func keepingPeers(network, last *Network) *Network {
+	switch {
+	case network.Members == 0 && !network.Counted.IsZero():
+		return network
+	case len(network.Peers) > 0:
+		return keepingNames(network, last)
+	}
+	kept := *network
+	kept.Peers, kept.Inviter = last.Peers, last.Inviter
+	if kept.Members == 0 {
+		kept.Members, kept.Counted = last.Members, last.Counted
+	}
+	return &kept
 }
 
 // keepingNames adds to network the peers that the last one gave by a DNS name, unless it has another for them.
@@ -82,7 +98,7 @@ func keepingNames(network, last *Network) *Network {
 func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.Store) (files.Identity, error) {
 	path, network := filepath.Join(cfg.Dir, files.IdentityName), joined.file()
 	if cfg.light {
-		if _, err := os.Stat(path); err == nil {
+		if !files.Absent(path) {
 			return files.Identity{}, invalid(dht.ErrNotLight)
 		}
 		return throwawayIdentity(joined), checkStore(disk, network)
@@ -90,15 +106,7 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := checkStore(disk, network); err != nil {
-			return files.Identity{}, err
-		}
-		// The link is kept first, since a mint is long enough to be interrupted.
-		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
-			defer cfg.lookUpMeanwhile(joined, disk)()
-			self, err = mint(ctx, network, cfg.Minting)
-			self.Unused = len(cfg.Bootstrap)+len(network.Bootstrap)+len(network.Peers) == 0
-		}
+		return cfg.newIdentity(ctx, joined, disk)
 	case err != nil:
 		err = withFolderAdvice(err)
 	case self.Network != network.ID():
@@ -118,10 +126,38 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 	default:
 		return self, nil
 	}
-	if err != nil {
+	return files.Identity{}, err
+}
+
+// newIdentity mints the first identity of a data folder. It gives up as soon as the folder changes, since a disk that
+// has just been mounted may have the real one.
+func (cfg Config) newIdentity(ctx context.Context, joined *Network, disk *store.Store) (files.Identity, error) {
+	network := joined.file()
+	if err := checkStore(disk, network); err != nil {
 		return files.Identity{}, err
 	}
-	return self, self.Write(path)
+	// The link is kept first, since a mint is long enough to be interrupted.
+	if err := network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err != nil {
+		return files.Identity{}, err
+	}
+	folder := disk.Folder()
+	defer cfg.lookUpMeanwhile(joined, disk)()
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var changed error
+	self, err := mint(ctx, network, func(tried, expected uint64) {
+		changed = cmp.Or(changed, folder.Check())
+		if changed != nil {
+			giveUp()
+		} else if cfg.Minting != nil {
+			cfg.Minting(tried, expected)
+		}
+	})
+	if err != nil {
+		return files.Identity{}, cmp.Or(changed, err)
+	}
+	self.Unused = len(cfg.Bootstrap)+len(network.Bootstrap)+len(network.Peers) == 0
+	return self, folder.KeepNew(self)
 }
 
 // checkStore refuses another network's store before anything in its folder has been changed.

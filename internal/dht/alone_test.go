@@ -4,6 +4,7 @@ package dht
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -189,7 +190,8 @@ func founderOfHomes(t *testing.T) (w *world, founder *node) {
 	return w, founder
 }
 
-func TestAFounderWhoseFriendsAreBehindRoutersHasNoDoubtAtANewAddress(t *testing.T) {
+// Its disk may be an image from before other members came, which its friends need not have heard of.
+func TestAFounderWhoseFriendsAreBehindRoutersIsLostAtANewAddressUntilItsOperatorSpeaks(t *testing.T) {
 	t.Parallel()
 	for _, late := range []bool{false, true} {
 		w, founder := founderOfHomes(t)
@@ -201,11 +203,94 @@ func TestAFounderWhoseFriendsAreBehindRoutersHasNoDoubtAtANewAddress(t *testing.
 			founder.start()
 		}
 		friend := w.addBehindNAT()
-		if w.run(time.Minute); founder.Lost() {
-			t.Fatal("it takes its store for lost")
+		if w.run(time.Minute); !founder.Lost() {
+			t.Fatal("it takes its disk for all that the community has")
 		}
+		if r := friend.find(content(1)); len(r.Records)+len(r.Unconfirmed) != 1 {
+			t.Errorf("the record that it holds is not shown: %v", r.Err)
+		}
+		founder.forget(founder)
+		w.run(time.Minute)
 		founder.expect(content(0))
 		friend.expect(content(0))
+	}
+}
+
+// An image has the identity's mark that it is unused, and shows no more than its own disk would that it is a copy.
+func TestAFounderOnAnImageDeniesNoSavedKeyAtANewAddress(t *testing.T) {
+	t.Parallel()
+	for _, has := range []string{"an unused identity", "a client's record", "an earlier release's store"} {
+		t.Run(has, func(t *testing.T) {
+			w := newWorld(t, 1)
+			founder := w.nodes[0]
+			if has == "a client's record" {
+				w, founder = founderOfHomes(t)
+				w.nodes[1].kill()
+				founder.start()
+			}
+			w.run(time.Minute)
+			image := maps.Clone(founder.saved)
+			for range 11 {
+				w.add().start()
+				w.run(50 * time.Millisecond)
+			}
+			w.run(2 * time.Minute)
+			w.nodes[2].save(provide(0))
+			founder.kill()
+			founder.contact.Addr = newMachine
+			founder.adjust = func(cfg *Config) { cfg.Unused = has == "an unused identity" }
+			if has == "an earlier release's store" { // The first ones kept no addresses.
+				delete(image, Entry{Shelf: disk.Peers, Key: "lineage"})
+				delete(image, Entry{Shelf: disk.Peers, Key: aloneAtKey})
+			}
+			founder.restartOn(image)
+			w.run(time.Second)
+			founder.restartOn(founder.saved)
+			readers := []*node{founder, w.add().start()}
+			w.expectNoDenial(readers, 3*time.Minute)
+		})
+	}
+}
+
+func TestAnUnusedIdentityFoundsACommunityAtEachStartWhereItWas(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	founder := w.nodes[0]
+	founder.adjust = func(cfg *Config) { cfg.Unused = true }
+	founder.restartOn(map[Entry]string{})
+	w.run(time.Minute)
+	founder.restartOn(founder.saved)
+	newcomer := w.add().start()
+	w.run(time.Minute)
+	newcomer.expect(content(0))
+}
+
+func TestANewIdentityInAFoundersFolderFindsItsCommunity(t *testing.T) {
+	t.Parallel()
+	for _, cutOff := range []bool{false, true} {
+		w := newWorld(t, 12)
+		founder, owner := w.nodes[0], w.nodes[1]
+		w.run(time.Minute)
+		founder.stop()
+		w.run(time.Minute)
+		owner.save(provide(0))
+
+		heir := w.add()
+		heir.saved, heir.results = maps.Clone(founder.saved), map[Call][]Result{}
+		heir.adjust = func(cfg *Config) { cfg.Unused = true }
+		if cutOff {
+			w.cut(func(a, b *node) bool { return a == heir || b == heir })
+		}
+		heir.startWith()
+		w.run(time.Second)
+		heir.kill()
+		heir.startWith()
+		w.expectNoDenial([]*node{heir}, time.Minute)
+		w.tap = nil
+		w.run(2 * time.Minute)
+		if r := heir.find(content(0)); len(r.Records) != 1 {
+			t.Errorf("cut off at first: %t; a saved key gives %v", cutOff, r.Err)
+		}
 	}
 }
 
@@ -266,29 +351,30 @@ func TestANewcomerDeniesNoSavedKeyAsAMovedFounderFindsItsCommunity(t *testing.T)
 	}
 }
 
-func TestALoneFounderOfAnEarlierReleaseKeepsItsDoubtOrItsCertainty(t *testing.T) {
+// Such a store has no seal, so nothing shows that it is not a backup from before the other members came.
+func TestALoneFounderOfAnEarlierReleaseIsLostUntilItsOperatorSpeaks(t *testing.T) {
 	t.Parallel()
 	anHourAgo := strconv.FormatInt(worldBegins.Add(-time.Hour).UnixMilli(), 10)
-	for name, c := range map[string]struct {
-		key, value string
-		lost       bool
-	}{
-		"where it was":          {aloneAtKey, "10.0.0.1 192.168.1.2", false},
-		"on another machine":    {aloneAtKey, "10.7.7.7", true},
-		"that was lost":         {"lost-since", anHourAgo, true},
-		"that is lost no more":  {"lost-until", anHourAgo, false},
-		"that had no addresses": {"passes", "16", false},
+	for name, c := range map[string]struct{ key, value string }{
+		"where it was":          {aloneAtKey, "10.0.0.1 192.168.1.2"},
+		"on another machine":    {aloneAtKey, "10.7.7.7"},
+		"that was lost":         {"lost-since", anHourAgo},
+		"that is lost no more":  {"lost-until", anHourAgo},
+		"that had no addresses": {"passes", "16"},
 	} {
 		w := newWorld(t, 1)
 		founder := w.nodes[0]
 		founder.stop()
 		delete(founder.saved, Entry{Shelf: disk.Peers, Key: "lineage"})
 		founder.saved[Entry{Shelf: disk.Peers, Key: c.key}] = c.value
-		for range 2 {
+		for life := range 4 {
 			founder.restartOn(founder.saved)
 			w.run(time.Second)
-			if founder.Lost() != c.lost {
-				t.Errorf("a founder %s is lost: %t", name, !c.lost)
+			if founder.Lost() != (life < 2) {
+				t.Errorf("at start %d, a founder %s is lost: %t", life, name, founder.Lost())
+			}
+			if life == 1 {
+				founder.forget(founder)
 			}
 		}
 		if strings.HasPrefix(c.key, "lost") && founder.saved[Entry{Shelf: disk.Peers, Key: c.key}] != "" {

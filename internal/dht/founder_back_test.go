@@ -57,6 +57,8 @@ func TestAFounderThatWasReplacedSettlesNothingOldWhenItIsBack(t *testing.T) {
 				f.start()
 				v.expectNothingOld(f)
 				v.expectNothingOld(f)
+				f.forget(f) // At a new address its disk may be an image, so it denies no key before that.
+				v.run(time.Minute)
 				f.expect(content(1))
 				return
 			case "paused":

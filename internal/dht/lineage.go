@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/identity"
-	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -40,20 +39,35 @@ func (p *Peer) Forget(now time.Time, member identity.Key) Call {
 	return c.id
 }
 
-// restoreLineage finds out whether the disk goes back to the community's founding. damaged says that records are
-// missing from it. This must be written before anything else that would make the disk look used.
-func (p *Peer) restoreLineage(peers map[string]string, newborn, damaged bool) {
+// A start is what a peer knows of its identity and its disk, beside the entries.
+type start struct {
+	// newborn and unused are as in Config.
+	newborn, unused bool
+	// inherited says that the disk was another identity's, and damaged that records are missing from it.
+	inherited, damaged bool
+}
+
+// restoreLineage finds out whether the disk goes back to the community's founding. This must be written before anything
+// else that would make the disk look used.
+func (p *Peer) restoreLineage(peers map[string]string, s start) {
 	book := p.roll.book
 	known := p.repairer.RestoreLineage(peers)
-	// A copy from before the other members came is worth no more than no store.
-	early := p.env.Copied && !book.RemembersOthers()
+	// An image of a disk has the unused identity too, so only the operator's word spares the check of the addresses.
+	if !p.env.Founding {
+		p.wasAloneAt = strings.Fields(peers[aloneAtKey])
+		hasPast := s.inherited || book.KnowsOthers() || p.repairer.Lost()
+		p.env.Founding = s.unused && !hasPast
+	}
+	// A copy from before the other members came is worth no more than no store. An earlier release's store, which has no
+	// lineage, has no seal either that would show a copy.
+	early := (p.env.Copied || !known) && !book.RemembersOthers()
 	switch {
 	case p.env.Founding:
 		p.repairer.Found()
-	case damaged, early:
+	case s.damaged, s.inherited, early:
 		p.repairer.BreakLineage(!book.KnowsOthers())
 	case known:
-	case newborn || !isUsed(peers), p.wasOnlyClient():
+	case s.newborn, p.wasOnlyClient():
 		p.repairer.BreakLineage(!book.KnowsOthers())
 	default:
 		p.repairer.Found()
@@ -63,26 +77,12 @@ func (p *Peer) restoreLineage(peers map[string]string, newborn, damaged bool) {
 			p.journal.Write(Entry{Shelf: disk.Peers, Key: key})
 		}
 	}
-	if !p.env.Founding && !p.holdsForOthers() {
-		p.wasAloneAt = strings.Fields(peers[aloneAtKey])
-	}
 	p.noteAloneAt()
 }
 
 // wasOnlyClient reports whether a store that has just been loaded is that of a client, which has none of the records.
 func (p *Peer) wasOnlyClient() bool {
 	return p.roll.book.KnowsOthers() && !p.server.Loaded() && p.nat.Open() == [2]netip.AddrPort{}
-}
-
-// isUsed reports whether a store without a lineage is one that a member of an earlier release has used.
-func isUsed(peers map[string]string) bool {
-	for key := range peers {
-		// A salvage and a light client leave these in a store that has nothing else.
-		if !slices.Contains([]string{disk.ForgotKey, whoseKey, uptimeKey}, key) {
-			return true
-		}
-	}
-	return false
 }
 
 // An image of a whole disk does not show that it is a copy. One that remembers no other member may be from before they
@@ -125,15 +125,4 @@ func (p *Peer) machineAddrs() (addrs []string) {
 		}
 	}
 	return addrs
-}
-
-// holdsForOthers reports whether the store is that of a community in use, whose other peers may all be behind routers.
-func (p *Peer) holdsForOthers() bool {
-	self := record.TagOf(p.env.Self.Key)
-	for b := range p.server.Briefs(wire.Everything) {
-		if b.Place().Owner != self && b.Live(p.env.Now()) {
-			return true
-		}
-	}
-	return false
 }

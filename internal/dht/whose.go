@@ -61,6 +61,13 @@ func (o *origin) namesPeer() bool {
 	return peer != ""
 }
 
+// peer returns that identity, or zero.
+func (o *origin) peer() identity.Key {
+	_, peer, _ := strings.Cut(o.whose, " ")
+	key, _ := identity.ParseKey(peer)
+	return key
+}
+
 func (p *Peer) whose() Entry {
 	if p.guide != nil {
 		return Entry{Shelf: disk.Peers, Key: whoseKey, Value: p.env.Network.String() + " "}

@@ -146,6 +146,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 		Bootstrap: d.bootstrap.literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted,
 		Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: d.throughRouter(cfg.SharesLink),
+		Unused: cfg.Identity.Unused,
 	}
 	core.Shard, core.Release, core.Named = cfg.isShard, version.String(), d.bootstrap.namedKeys()
 	if _, ok := cfg.Disk.(vault); ok {

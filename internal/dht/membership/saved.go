@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -171,6 +173,33 @@ func (b *Book) Restore(saved map[string]string) (err error) {
 	passes, _ := strconv.Atoi(saved[passesKey]) // Without it the lists are compared afresh.
 	b.members.Zone.passes, b.members.Column.passes = passes, passes
 	return nil
+}
+
+// Inherit returns the entries to keep of those that another identity has saved: some of the members that it knew, as
+// old contacts, and its clients. What cannot be read is left out.
+func (b *Book) Inherit(saved map[string]string, from identity.Key) []disk.Entry {
+	earlier, _ := wire.ParseContacts([]byte(saved[oldKey]))
+	pages, _ := strconv.Atoi(saved[pagesKey])
+	for n := range min(pages, len(saved)) {
+		announcements, _ := wire.ParseAnnouncements([]byte(saved[pageKey(n)]))
+		for _, a := range env.Draw(b.env.Rand, announcements, bookSize) {
+			e := entryOf(a)
+			for _, addr := range e.Addrs() {
+				if c := (wire.Contact{ID: e.ID(), Addr: addr}); addr.IsValid() && !slices.Contains(earlier, c) {
+					earlier = append(earlier, c)
+				}
+			}
+		}
+	}
+	earlier = slices.DeleteFunc(earlier, func(c wire.Contact) bool { return c.Key == from || c.Key == b.env.Self.Key })
+	var old []byte
+	for _, c := range b.sample(earlier, bookSize) {
+		old = c.Append(old)
+	}
+	return slices.DeleteFunc([]disk.Entry{
+		{Shelf: disk.Peers, Key: oldKey, Value: string(old)},
+		{Shelf: disk.Peers, Key: clientsKey, Value: saved[clientsKey]},
+	}, func(e disk.Entry) bool { return e.Value == "" })
 }
 
 // fill makes both lists at once. Putting the members in one by one would copy a leaf for each,
