@@ -131,6 +131,8 @@ func (n *Node) entrust(ctx context.Context, keys []Key, in dht.Intent) (err erro
 		}
 		if err := n.driver.Entrust(ctx, intents); taken > 0 && errors.Is(err, ErrInvalid) {
 			return fmt.Errorf("%w: only the first %d keys were taken: %s", ErrNotSaved, taken, err.Error())
+		} else if errors.Is(err, ErrDisk) {
+			return fmt.Errorf("%w; the first %d keys were taken, and up to %d more may still be published", err, taken, len(stride))
 		} else if err != nil {
 			return err
 		}
