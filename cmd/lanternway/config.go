@@ -111,9 +111,14 @@ func exists(path string) bool {
 func defaultConfig() string {
 	base, err := os.UserConfigDir()
 	if err != nil && runtime.GOOS != "windows" {
-		// The XDG specification says to ignore a relative path, such as one whose tilde no shell has expanded.
+		// The XDG specification says to ignore a relative path. But a file where it points from the home, with or
+		// without a tilde that no shell has expanded, is meant to be read.
 		base, err = os.UserHomeDir()
+		meant := resolve(os.Getenv("XDG_CONFIG_HOME"), base)
 		base = filepath.Join(base, ".config")
+		if exists(filepath.Join(meant, "lanternway", "config.toml")) {
+			base = meant
+		}
 	}
 	if err != nil {
 		return ""

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 )
 
@@ -24,12 +26,19 @@ func TestAConfigFileBehindABrokenLinkIsNotTakenForNone(t *testing.T) {
 }
 
 // A unit, a crontab and /etc/environment leave a tilde as it is.
-func TestARelativeConfigHomeIsIgnored(t *testing.T) {
-	t.Setenv("HOME", t.TempDir())
-	t.Setenv("XDG_CONFIG_HOME", "")
-	usual := defaultConfig()
-	t.Setenv("XDG_CONFIG_HOME", "~/.config")
-	if got := defaultConfig(); got != usual || got == "" {
-		t.Errorf("the config file is %q, and not %q", got, usual)
+func TestARelativeConfigHomeDropsNoConfigFile(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the variable means nothing here")
+	}
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	usual, other := filepath.Join(home, ".config/lanternway/config.toml"), filepath.Join(home, "etc/lanternway/config.toml")
+	if err := errors.Join(os.MkdirAll(filepath.Dir(other), 0o700), os.WriteFile(other, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for value, want := range map[string]string{"~/.config": usual, "nowhere": usual, "~/etc": other, "etc": other} {
+		if t.Setenv("XDG_CONFIG_HOME", value); defaultConfig() != want {
+			t.Errorf("with %s, the config file is %q", value, defaultConfig())
+		}
 	}
 }

@@ -68,7 +68,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 				if len(args) > 0 {
 					o.network = strings.Join(args, " ")
 				}
-				return o.run(ctx, slog.New(slog.NewTextHandler(log, nil)))
+				return o.run(ctx, slog.New(slog.NewTextHandler(&impatientLog{to: log}, nil)))
 			})
 		},
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** `os.UserConfigDir` fails for a relative path, and the command took that for a system without a place for settings.
 
-**Fix.** It ignores the value and uses `~/.config`, as it already did for the data folder.
+**Fix.** It reads the file that the value names from the home folder, if there is one, and otherwise the one in `~/.config`.
 
-**Test.** `TestARelativeConfigHomeIsIgnored`.
+**Test.** `TestARelativeConfigHomeDropsNoConfigFile`.
