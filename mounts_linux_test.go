@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -190,4 +191,41 @@ func TestNoMountOrFullDiskLosesAnIdentityOrWhatWasConfirmed(t *testing.T) {
 	if t.Logf("%d offers were confirmed, and %d calls refused", offers, refused); offers == 0 || refused == 0 {
 		t.Error("the test has shown nothing")
 	}
+}
+
+// The store has a reserve, so only the other files find the disk full.
+func TestAnIdleNodeReportsAFullDiskOnceACallHasFailedForIt(t *testing.T) {
+	if !onSmallDisk(t) {
+		return
+	}
+	n, filler := start(t, Config{Dir: filepath.Join(childDir, "node"), Network: NewDevnet()}), filepath.Join(childDir, "filler")
+	for i := range 2 { // The store is tidied between two writes.
+		check(t, n.ProvideAll(t.Context(), []Key{keyNamed(i)}, Offer{}))
+	}
+	expect(t, os.WriteFile(filler, make([]byte, 2<<20), 0o600), syscall.ENOSPC)
+	expect(t, n.Block(PeerKey{1}), ErrDisk)
+	eventually(t, "the status says so", func() bool { return errors.Is(n.Status().DiskErr, syscall.ENOSPC) })
+	check(t, os.Remove(filler))
+	eventually(t, "the node sees that there is room", func() bool { return n.Status().DiskErr == nil })
+}
+
+func TestAListThatFillsTheDiskSaysWhichKeysWereTaken(t *testing.T) {
+	if !onSmallDisk(t) {
+		return
+	}
+	n, filler := start(t, Config{Dir: filepath.Join(childDir, "node"), Network: NewDevnet()}), filepath.Join(childDir, "filler")
+	expect(t, os.WriteFile(filler, make([]byte, 2<<20), 0o600), syscall.ENOSPC)
+	var keys []Key
+	for i := range 10_000 {
+		keys = append(keys, keyNamed(i))
+	}
+	err := n.ProvideAll(t.Context(), keys, Offer{})
+	expect(t, err, ErrDisk)
+	var taken, more int
+	_, told, _ := strings.Cut(err.Error(), "; the first ")
+	_, unsaid := fmt.Sscanf(told, "%d keys were taken, and up to %d more", &taken, &more)
+	if known, _ := n.Progress(keys); unsaid != nil || len(known) < taken || len(known) > taken+more {
+		t.Errorf("it has %d keys, and says: %v", len(known), err)
+	}
+	check(t, os.Remove(filler))
 }

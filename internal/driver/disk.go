@@ -29,10 +29,12 @@ type mender interface {
 	Replace(entries iter.Seq[dht.Entry]) error
 }
 
-// A movable is a mender that a mount or a restore can take away while nothing is being written.
-type movable interface {
-	// Glance finds that out cheaply. The disk is then Damaged.
+// A shared disk is a mender that others can take away or fill up while nothing is being written to it.
+type shared interface {
+	// Glance finds out cheaply whether it has been taken away. It is then Damaged.
 	Glance()
+	// Cramped reports whether Tidy may find that it is full.
+	Cramped() bool
 }
 
 // An archive is a Disk that can answer the questions among entries that it has written.
@@ -47,7 +49,7 @@ const (
 	closeWait = 20 * time.Second
 	// checkPeriod is how often the disk is read back, to find damage while the core still has everything in memory.
 	checkPeriod = time.Hour
-	// glancePeriod is how long an idle node may take to notice that its folder has changed.
+	// glancePeriod is how long an idle node may take to notice that its folder has changed or is full.
 	glancePeriod = 3 * time.Second
 	// maxBacklog is how many writes may wait before the disk counts as failed,
 	// which is what stops the core from making more.
@@ -117,20 +119,20 @@ func (d *Driver) write(ctx context.Context) {
 			case <-checks:
 				d.check()
 			case <-glances:
-				idle = !d.hasMoved()
+				idle = !d.needsCare(retry != nil)
 			}
 		}
 	}
 }
 
-// hasMoved reports whether a glance finds that the disk has just been taken away.
-func (d *Driver) hasMoved() bool {
-	m, ok := d.disk.(movable)
+// needsCare reports whether a glance finds new trouble. known says that the disk is being tried again anyway.
+func (d *Driver) needsCare(known bool) bool {
+	s, ok := d.disk.(shared)
 	if !ok || d.damaged() {
 		return false
 	}
-	m.Glance()
-	return d.damaged()
+	s.Glance()
+	return d.damaged() || (!known && s.Cramped())
 }
 
 // gather waits until the backlog is worth a sync. syncs is run up by those that nobody has waited for.

@@ -185,7 +185,7 @@ func inFolderOf(target, path string, changes bool, use func(place) error) error 
 		err = p.check()
 	}
 	if err == nil {
-		err = use(p)
+		err = noteIfFull(path, use(p))
 	}
 	// A Root's errors have only the file's name, which does not tell the reader where to look.
 	failure, ok := errors.AsType[*fs.PathError](err)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternway/lanternway/internal/identity"
 )
@@ -27,7 +28,8 @@ func NotOurs(format string, args ...any) error {
 // any time. So until it is released, every function of this package that opens a file below that path fails unless
 // Check passes. It is safe for concurrent use.
 type Folder struct {
-	dir string
+	dir     string
+	cramped atomic.Bool
 
 	mu sync.Mutex
 	// info is the folder itself. lock is the fingerprint of its lock's file, by which it is known after a remount.

@@ -235,7 +235,7 @@ func (n *Names) Add(names map[string]string) error {
 	start, seekErr := f.Seek(0, io.SeekEnd)
 	_, err = f.Write(text)
 	if err := errors.Join(seekErr, err, f.Sync(), f.Close()); err != nil {
-		return err
+		return noteIfFull(n.path, err)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -92,11 +92,21 @@ func entriesSize(entries ...dht.Entry) (size int) {
 }
 
 func (h head) frame(entries []dht.Entry) []byte {
-	b := make([]byte, frameHead, frameHead+entriesSize(entries...))
-	for _, e := range entries {
+	size := entriesSize(entries...)
+	b, part := make([]byte, frameHead, frameHead+size+(size/compactFrame+1)*partEndSize), frameHead
+	for i, e := range entries {
 		b = append(binary.BigEndian.AppendUint16(append(b, uint8(e.Shelf)), uint16(len(e.Key))), e.Key...)
 		b = append(binary.BigEndian.AppendUint16(append(b, byte(len(e.Value)>>16)), uint16(len(e.Value))), e.Value...)
+		if size > sector && (len(b)-part >= compactFrame || i == len(entries)-1) {
+			b = h.endPart(b, part)
+			part = len(b)
+		}
 	}
+	return h.finishFrame(b)
+}
+
+// finishFrame fills in the start of a frame.
+func (h head) finishFrame(b []byte) []byte {
 	binary.BigEndian.PutUint32(b[4:], uint32(len(b)-frameHead))
 	binary.BigEndian.PutUint32(b, crc32.Update(h.seed, castagnoli, b[4:]))
 	return b

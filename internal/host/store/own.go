@@ -27,6 +27,9 @@ func (s *Store) Glance() {
 	}
 }
 
+// Cramped reports whether another file of the folder has found the disk full. Tidy then looks for itself.
+func (s *Store) Cramped() bool { return s.folder.Cramped() }
+
 // checkPlace is Glance for an open log, and fails if that has closed it.
 func (s *Store) checkPlace() error {
 	s.Glance()

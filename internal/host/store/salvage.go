@@ -43,8 +43,8 @@ func readAround(file io.ReaderAt, size int64) (log []byte, failure error) {
 	return nil, failure
 }
 
-// salvage calls keep with each entry that the whole frames of a damaged log leave standing. Where a lost frame had
-// replaced or deleted an entry, the earlier one comes back, as it would from a backup. It writes over log.
+// salvage calls keep with each entry that the whole frames and parts of a damaged log leave standing. Where a lost one
+// had replaced or deleted an entry, the earlier one comes back, as it would from a backup. It writes over log.
 func salvage(log []byte, keep func(dht.Entry)) error {
 	if len(log) < headSize {
 		return nil
@@ -53,12 +53,22 @@ func salvage(log []byte, keep func(dht.Entry)) error {
 	if err != nil {
 		h.seed = findSeed(log[headSize:])
 	}
-	whole := log[:headSize]
-	for rest := log[headSize:]; len(rest) > 0; {
+	// What lies beyond the head's end may be left of a write that was cut short, and older than the frames before it.
+	durable := h.end
+	if err != nil {
+		durable = 0
+	}
+	whole, taken := log[:headSize], headSize
+	for at := headSize; at < len(log); {
+		rest := log[at:]
 		if frame, ok := frameAt(rest); ok && binary.BigEndian.Uint32(frame) == crc32.Update(h.seed, castagnoli, frame[4:]) {
-			whole, rest = append(whole, frame...), rest[len(frame):]
+			whole, at = append(whole, frame...), at+len(frame)
+			taken = at
+		} else if part, ok := h.partBefore(log[taken:at], rest); ok && int64(at) < durable {
+			whole, at = append(whole, h.finishFrame(append(make([]byte, frameHead), part...))...), at+partEndSize
+			taken = at
 		} else {
-			rest = rest[1:]
+			at++
 		}
 	}
 	h.end = int64(len(whole))

@@ -8,6 +8,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -314,7 +315,7 @@ func (s *Store) Tidy() error {
 			return err
 		}
 	}
-	if err := s.tidyVault(); err != nil {
+	if err := cmp.Or(s.tidyVault(), s.folder.CheckRoom()); err != nil {
 		return err
 	}
 	if s.size >= s.head.end+reserve {
@@ -338,7 +339,7 @@ func writeZeros(file File, from, to int64) error {
 
 // failed closes the log after any error but a full disk. A disk that has gone away and come back takes only files that are opened anew.
 func (s *Store) failed(err error) error {
-	if err != nil && !isFull(err) {
+	if err != nil && !files.IsFull(err) {
 		s.lost, _ = true, s.closeFile()
 	}
 	return err

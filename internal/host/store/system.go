@@ -1,12 +1,9 @@
 package store
 
 import (
-	"errors"
 	"io"
 	"io/fs"
 	"os"
-	"runtime"
-	"syscall"
 
 	"github.com/lanternway/lanternway/internal/files"
 )
@@ -70,13 +67,4 @@ func writeAgain(file File, from, to int64) error {
 		return err
 	}
 	return file.Sync()
-}
-
-// isFull reports whether an error says that the disk has no room.
-func isFull(err error) bool {
-	if runtime.GOOS == "windows" {
-		const handleDiskFull, diskFull syscall.Errno = 39, 112
-		return errors.Is(err, handleDiskFull) || errors.Is(err, diskFull)
-	}
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

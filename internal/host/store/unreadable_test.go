@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -188,4 +189,46 @@ func TestALogIsNotReplacedBeforeTheCopiesThatHaveLeftItAreInTheVault(t *testing.
 	}
 	check(t, errors.Join(s.Close(), os.Remove(s.vault.dir)))
 	open(t, dir, model{}.with(logged))
+}
+
+func TestDamageInALargeWriteCostsASalvageOnlyItsParts(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	var entries []dht.Entry
+	for i := range 1000 {
+		entries = append(entries, dht.Entry{Key: strconv.Itoa(i), Value: strings.Repeat("x", 120)})
+	}
+	began := s.head.end
+	check(t, s.Write(entries))
+	for name, c := range map[string]struct {
+		harm     func(log []byte)
+		mostLost int
+	}{
+		"a bit":              {func(log []byte) { log[10*sector]++ }, 16},
+		"the frame's length": {func(log []byte) { log[began+4]++ }, 0},
+		"a sector":           {func(log []byte) { clear(log[10*sector:][:sector]) }, 64},
+	} {
+		log, kept := image(t, s), 0
+		c.harm(log)
+		check(t, salvage(log, func(e dht.Entry) {
+			if kept++; !slices.Contains(entries, e) {
+				t.Errorf("with %s damaged, it makes up %v", name, e)
+			}
+		}))
+		if lost := len(entries) - kept; lost > c.mostLost {
+			t.Errorf("%s costs %d entries", name, lost)
+		}
+	}
+}
+
+func TestASalvageTakesNoPartOfAWriteThatWasCutShort(t *testing.T) {
+	s := open(t, t.TempDir(), nil)
+	filler := dht.Entry{Key: "filler", Value: strings.Repeat("x", sector)}
+	torn := s.head.frame([]dht.Entry{filler, {Key: "k", Value: "never confirmed"}})
+	_, err := s.file.WriteAt(torn[frameHead:], s.head.end+frameHead)
+	check(t, errors.Join(err, s.Write([]dht.Entry{{Key: "k", Value: "confirmed"}})))
+	check(t, salvage(image(t, s), func(e dht.Entry) {
+		if e.Value != "confirmed" {
+			t.Errorf("it keeps %.20q", e.Value)
+		}
+	}))
 }
