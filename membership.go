@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
-	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
@@ -50,48 +49,23 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		network = &raised
 	}
 	if last != nil && last.ID() == network.ID() {
-		network = keepingPeers(network, last)
+		network = keepingPeers(network, last, cfg.givenAgain())
 	}
 	self, err := identityIn(ctx, cfg, network, disk)
-	if err != nil || reflect.DeepEqual(network, last) {
-		return network, self, err
+	if err != nil {
+		return nil, self, err
 	}
 	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
-	if err = network.Write(path); err != nil && last != nil && last.ID() == network.ID() {
+	if !reflect.DeepEqual(network, last) {
+		err = network.Write(path)
+	}
+	if err == nil {
+		cfg.noteGiven()
+	} else if last != nil && last.ID() == network.ID() {
 		cfg.Logger.Warn("the new link cannot be written to the data folder, so give it again at the next start", "error", err)
 		return network, self, nil
 	}
 	return network, self, err
-}
-
-// keepingPeers adds to network what the last link has told. A community's file names no members, which does not say
-// that there are none. A link whose count has been removed by hand does say who is left.
-func keepingPeers(network, last *Network) *Network {
-	switch {
-	case network.Members == 0 && !network.Counted.IsZero():
-		return network
-	case len(network.Peers) > 0:
-		return keepingNames(network, last)
-	}
-	kept := *network
-	kept.Peers, kept.Inviter = last.Peers, last.Inviter
-	if kept.Members == 0 {
-		kept.Members, kept.Counted = last.Members, last.Counted
-	}
-	return &kept
-}
-
-// keepingNames adds to network the peers that the last one gave by a DNS name, unless it has another for them.
-// Once every address that a node knows has changed, a name is its only way back.
-func keepingNames(network, last *Network) *Network {
-	kept := *network
-	for _, c := range last.Peers {
-		renamed := func(other Contact) bool { return other.Key == c.Key && isNamed(other) }
-		if isNamed(c) && !slices.ContainsFunc(slices.Concat(network.Peers, network.Bootstrap), renamed) && len(kept.Peers) < len(network.Peers)+invitedPeers {
-			kept.Peers = append(slices.Clip(kept.Peers), c)
-		}
-	}
-	return &kept
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.

@@ -26,6 +26,7 @@ const (
 	CapName      = "upload-cap.json"
 	LeasesName   = "leases.jsonl"
 	FoundingName = "new-community"
+	GivenName    = "given-link"
 	LockName     = "lock"
 )
 
