@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/folder"
 	"github.com/lanternway/lanternway/internal/gateway/egress"
-	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/share"
 )
 
@@ -25,6 +24,8 @@ const (
 	// farewellWait is how long a share that is stopping tries to withdraw what it has served.
 	farewellWait = 10 * time.Second
 )
+
+var errRelinked = errors.New("the shared path leads to another folder")
 
 // A sharing is one run of the share command.
 type sharing struct {
@@ -68,6 +69,9 @@ func (s *sharing) run(ctx context.Context) error {
 	var idle, answered time.Time
 	s.judged = time.Now()
 	for answered = time.Now(); ctx.Err() == nil; s.pause(ctx) {
+		if now := realPath(s.options.given); now != s.Folder.Path && isFolder(now) {
+			return errRelinked
+		}
 		progress := s.Folder.Progress()
 		inStep, err := s.Step(ctx)
 		switch {
@@ -246,18 +250,16 @@ func (s *sharing) awaitSaved(ctx context.Context) error {
 	}
 }
 
-// stop is for a signal. A library is left to run out, since withdrawing it and publishing it again could take hours.
+// stop is for a signal.
 func (s *sharing) stop() error {
-	switch {
-	case s.options.listen == "": // So it is with --once.
+	if s.options.listen == "" { // So it is with --once.
 		return s.options.interrupted()
-	case s.Totals().Published > lease.LibraryKeys:
-		s.say(func() { note("the records run out by themselves, unless this command is started again") })
-		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), farewellWait)
 	defer cancel()
-	if err := s.WithdrawAll(ctx); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if err := s.WithdrawAll(ctx); errors.Is(err, share.ErrLibrary) {
+		s.say(func() { note("%v", err) })
+	} else if err != nil {
 		s.warn(fmt.Errorf("the records are not withdrawn, and run out by themselves: %w", err))
 	}
 	return nil
