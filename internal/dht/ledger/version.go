@@ -61,7 +61,7 @@ func (r *Row) Due(s Setting, phase float64) (task Task, next time.Time) {
 	case r.Stage == Signed && r.matters(s.Now):
 		task = Deliver
 	}
-	if task != Nothing && r.Waits(s) {
+	if task != Nothing && r.Waits(s) && !r.showsSuspended(s) {
 		_, userRenews := r.renewedOffer()
 		if !r.userOwed() && (!userRenews || s.Now.Before(renewal)) {
 			return Nothing, next
@@ -102,16 +102,21 @@ func (r *Row) needsAnother(s Setting) bool {
 	case r.Stage == Signed && r.unbegun():
 		return true
 	}
-	ips := s.IPs
-	if ips == (record.IPs{}) {
-		ips = v.IPs() // The owner has just started, and is most likely where it was.
-	}
 	claims := r.Claims(s)
-	addresses := ips.FillAll(claims)
+	addresses := s.IPsFor(v).FillAll(claims)
 	if v.Withdrawn() {
 		return len(addresses) > 0 || s.IPs == record.IPs{}
 	}
 	return !v.Edits().Cover(r.edits()) || !sameAddresses(addresses, v.Addresses()) || endsEarly(v, claims)
+}
+
+// LacksOnlyIPs reports whether all that the version offers is still offered, so that nobody has asked to end it.
+func (r *Row) LacksOnlyIPs(s Setting) bool {
+	v := r.Version
+	if v.IsZero() || v.Withdrawn() || r.Stage == Outdated {
+		return false
+	}
+	return len(without(v.Addresses(), v.IPs().FillAll(r.Claims(s)))) == 0
 }
 
 // endsEarly reports whether readers would leave out a lease of v's while that is live, although it has been put off.
@@ -176,6 +181,15 @@ func (r *Row) Lifetime(s Setting) (lifetime time.Duration) {
 		return 0 // The lease does not fit in a record, so another version would last no longer.
 	}
 	return lifetime
+}
+
+// IsRenewalDue reports whether readers get a version that it is time to renew. phase is as for Due.
+func (r *Row) IsRenewalDue(s Setting, phase float64) bool {
+	if s.Now.UnixMilli() >= r.Lapses {
+		return false
+	}
+	at, renews := r.renewal(s, phase)
+	return renews && !s.Now.Before(at)
 }
 
 // renewal returns when to renew the version: when a hand that goes round the key space, six times in a lifetime,
