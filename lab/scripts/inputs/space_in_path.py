@@ -13,7 +13,8 @@ def main(net, control):
     need(owner.command("provide", key, "--address", address)[0] == 0, "provide failed")
     line, shown = reader.command("find", key)[1], json.loads(reader.command("find", key, "--json")[1])["records"][0]
     say(line.strip(), shown["addresses"], shown["urls"])
-    return (f" https://files.invalid/{name} " not in line or shown["addresses"] != [address]) and "it names another file"
+    is_right = f" https://files.invalid/{name} " in line and shown["addresses"] == [address]
+    return not is_right and "it names another file"
 
 
 run(main)
