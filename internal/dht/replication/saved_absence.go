@@ -27,6 +27,8 @@ type savedAbsence struct {
 	Forgot   bool      `json:"forgot,omitzero"`
 	ForgotBy time.Time `json:"forgot_by,omitzero"`
 	Founded  bool      `json:"founded,omitzero"`
+
+	Inheritance inheritance `json:"inheritance,omitzero"`
 }
 
 // savedOwing has the sources that were owing. One may be silent at the next start, and a liar would then pass for it.
@@ -49,7 +51,7 @@ func (r *Repairer) absenceEntry() disk.Entry {
 	a := &r.absence
 	return jsonEntry(absenceKey, savedAbsence{
 		Whole: a.whole.UTC(), Since: a.since.UTC(), Served: a.served.UTC(),
-		Forgot: a.forgot, ForgotBy: a.forgotBy.UTC(), Founded: a.founded,
+		Forgot: a.forgot, ForgotBy: a.forgotBy.UTC(), Founded: a.founded, Inheritance: a.inheritance,
 	})
 }
 
@@ -98,6 +100,8 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 		r.migrateTable(saved)
 	}
 	r.absence.founded = r.absence.founded || times.Founded
+	r.absence.inheritance = times.Inheritance
+	r.absence.lapsed = r.inheritedBefore()
 	// A clock that has been set back shows nothing of how long the peer was off.
 	if times.Served.After(r.env.Now()) {
 		times = savedAbsence{}
