@@ -14,3 +14,11 @@ So the tests on real sockets were starved for their whole time.
 
 No test's limits, workload or seed changed, but for one script. `unconfirmed.txtar` slept for 2 s in the hope that the ninth member of nine had a record that only eight need sign for.
 That member is now one of eight, so it has signed, and the sleep is gone. What the script demands is the same.
+
+## Cores of their own
+
+In that order a run took 29 minutes on an idle machine, and 34 beside other work. For its first 18 minutes most cores were idle, since the simulations waited for tests that mostly wait themselves.
+
+Now everything is compiled and linted first. Then the root package and the commands run alone, since they start hundreds of real nodes and each took 330 to 500 s of processor time in under two minutes.
+They are also the only ones that [failed on starved cores](repeated-runs.md). The other real-time tests then get three eighths of the cores, with the two longest packages first, and the simulations run beside them on the rest.
+A machine with under 24 cores keeps the earlier order. No test was dropped or changed for this.

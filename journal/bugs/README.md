@@ -5,11 +5,19 @@ says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists
 
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
 their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md), [leads-since-da6697dd.md](leads-since-da6697dd.md) and [leads-since-da7dc983.md](leads-since-da7dc983.md) have the later ones.
+Those on protocol 4 are about [the core](leads-core-protocol-4.md), [files and gateways](leads-files-and-gateways.md), [operators](leads-operators-protocol-4.md), and [addresses and owners](leads-addresses-and-owners.md).
 
 The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, unless they were written after that. [scripts.md](../scripts.md) says which are kept.
 
 ## Keeping records
 
+- [A member on a data folder of the first release waited for nobody](holders/first-format-missed-nobody.md)
+- [LM2: full holders vouched for keys whose records they had no room for](holders/lm2-full-holders-deny-saved.md)
+- [A founder that had started afresh vouched for the community that it joined (partly fixed)](holders/new-founder-vouched.md)
+- [A founder on an image or an earlier release's backup denied saved keys](holders/x-first-day-image.md)
+- [Newcomers that restarted forgot their doubt, and denied a saved record](holders/x-newcomers-forget-their-doubt.md)
+- [Two members who do not know who is missing outvote the one who does](holders/x-outvoted-warning.md)
+- [A club waits for a member that is on as a client](holders/x-turned-client.md)
 - [A founder whose friends were behind routers timed out at a new address](holders/x-moved-founder-of-homes.md)
 - [A restored founder that started before its network said "not found"](holders/x-restored-before-network.md)
 - [A founder that was restored from its first day's backup said "not found"](holders/x-first-day-backup.md)
@@ -62,6 +70,9 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Publishing
 
+- [CM3: the warning about an offer without an address gave way to a wrong one](publishing/cm3-warning-lasts-a-second.md)
+- [LM5: withdrawn keys used up a library's limit, and keys with their own URLs take kilobytes](publishing/lm5-limits-of-a-library.md)
+- [In a replica set of over 40 members, a record was called saved without the closest](publishing/x-dense-home-false-saved.md)
 - [T10: holders forgot the versions that a restored owner had displaced](publishing/t10-displaced-versions-forgotten.md)
 - [T11: a list that was given offline under a slow clock loses to an earlier word (no design can avoid it)](publishing/t11-unsent-word-with-a-slow-date.md)
 - [T12: among under 8 members, a restore can take a pointer back](publishing/t12-pointer-goes-back-among-few.md)
@@ -146,6 +157,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [LM3: a busy reader left live owners off a page, and called it whole](lookups/lm3-busy-reader-drops-owners.md)
+- [A verifying client called a page whole that lacked a live owner](lookups/x-gateway-behind-hides-owner.md)
+- [A gateway that woke from a sleep gave its old answers as fresh](lookups/x-gateway-sleeps.md)
+- [Seven members and a newcomer save beyond a partition, and the rest deny it](lookups/x-joined-side.md)
 - [Q2: six ways to "not found" went around the rule of evidence](lookups/q2-exits-beside-the-rule.md)
 - [Q3: the deadline let a far copy stand in for a member who was busy](lookups/q3-far-copy-beside-a-busy-member.md)
 - [Q9: quick liars settled lookups in the first seconds of an overload](lookups/q9-late-peers-and-placed-ids.md)
@@ -192,6 +207,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Pages, crowds and caches
 
+- [PG2: the oldest providers lose their places on the first page when members join](pages/pg2-joins-cost-seniors.md)
+- [An answer that lost a record on its way passed for a whole one](pages/x-expiry-on-the-way-passes-for-whole.md)
 - [Q9: a few quick listers hid a crowded key's elders](pages/q9-few-listers-hide-the-elders.md)
 - [Q9: old versions beside crowds, early ends of walks, and short pages](pages/q9-what-is-left.md)
 - [Q9: among many liars, first pages left out the oldest providers](pages/q9-withholders-raise-the-bar.md)
@@ -221,6 +238,20 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Joining, links and addresses
 
+- [Saved records were withdrawn while one IP version was merely unknown](addresses/ad1-unknown-address-withdraws.md)
+- [A home kept its old IPv6 address, and that held up the new IPv4 one](addresses/ad2-old-ipv6-address-stands.md)
+- [Behind a pool of addresses, a node kept the address that it had left](addresses/ad2-pool-keeps-dead-address.md)
+- [After a restore, a node kept publishing its old IP](addresses/ad2-restored-node-keeps-old-ip.md)
+- [A housemate's knock made a member of a laptop that no stranger could reach](addresses/ad4-housemate-opens-a-node.md)
+- [A member whose forwarding was lost served for good](addresses/ad4-proof-never-aged.md)
+- [A member with an open port calls itself closed (open)](addresses/ad5-open-port-called-closed.md)
+- [A late heartbeat took back a move](addresses/ad6-late-heartbeat.md)
+- [With a program published, a move took 20 s to show](addresses/ad6-program-delays-new-address.md)
+- [A neighbour makes a home "unreachable", and light clients time out on a LAN (open)](addresses/ad7-neighbours-and-lans.md)
+- [A stop removed another machine's mapping, and mappings piled up](addresses/ad7-upnp-mappings.md)
+- [DF4: a new identity in an old folder founded a network of its own](membership/df4-new-identity-forgets-community.md)
+- [DF7: a raised file spoiled links, and an edited one kept a departed peer](membership/df7-network-file-and-link.md)
+- [A start with the first link dropped the peers that `join` had kept](membership/restart-undoes-join.md)
 - [S2: a home that Sybils had filled stood in for a newcomer's one honest guide](membership/s2-dense-home-for-a-guide.md)
 - [A light client without a usable count trusted whoever answered](membership/x-light-client-without-a-count.md)
 - [A link that was made while all were off named only its maker's first contacts](membership/x-link-forgets-members.md)
@@ -279,6 +310,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Who is online
 
+- [CR1: a popular key crashed the nodes that looked it up](presence/cr1-popular-key-crashes-readers.md)
 - [A stopped owner stayed unknown when 6 of 18 members had stopped too](presence/x-six-gone-of-eighteen.md)
 - [Q8: a third of the witnesses made a running owner offline](presence/q8-a-third-of-the-witnesses.md)
 - [Q8: a replayed heartbeat took back a move](presence/q8-replay-takes-back-a-move.md)
@@ -292,6 +324,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Watches
 
+- [LM4: many callers of the same keys kept their watches from ever settling](watches/lm4-shared-watches-never-settle.md)
+- [PG1: a watch that asked who is online did not cover the pages that decided its own](watches/pg1-watch-misses-online-provider.md)
 - [W1: watches of popular keys went deaf, with no fault and no liar](watches/w1-deaf-on-popular-keys.md)
 - [W2: a watch did not mend its page](watches/w2-page-not-mended.md)
 - [W3: with 1,024 idle watches, every bulk lookup timed out](watches/w3-watches-stop-lists.md)
@@ -333,6 +367,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Overload and floods
 
+- [LM1: renewed records expired while their owner imported a list](overload/lm1-import-displaces-renewals.md)
 - [New: a hot key's lookups failed among 20% liars](overload/x-hot-key-fails-among-liars.md)
 - [X1: brief records lapsed behind their owner's library](overload/x1-brief-records-wait-behind-a-library.md)
 - [X5: holders that 10,000 IDs flood could not begin their own lookups](overload/x5-flooded-holders-begin-no-lookups.md)
@@ -357,6 +392,11 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Disks and logs
 
+- [DF1: a new identity was written over the real one](disks/df1-late-disk-loses-identity.md)
+- [DF2: a running node wrote its store over the real one](disks/df2-late-disk-loses-store.md)
+- [DF3: what was confirmed while the disk was away went to the bare mount point](disks/df3-bare-mount-point.md)
+- [DF5: one bit cost a salvage 256 offers, and a refused list was partly published](disks/df5-one-bit-and-half-a-list.md)
+- [DF8: a full disk looked healthy, a blocked log held up a stop, and one error of fallocate kept a node from serving](disks/df8-full-disk-blocked-log-fallocate.md)
 - [A member that had lost part of its store spoke for all of it](disks/x-damaged-member-stays-whole.md)
 - [A second node could start in a folder whose `lock` had been deleted](disks/x-deleted-lock.md)
 - [A call of `SetNames` that waited for another called a sound disk stalled](disks/x-names-wait-for-ever.md)
@@ -391,6 +431,16 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [BT1: a torrent that was resumed during its stop stayed withdrawn](leases/bt1-resume-during-a-stop.md)
+- [BT2: one forged announce in 256 was believed](leases/bt2-one-handshake-in-256.md)
+- [BT3: a quick pause and resume in Transmission withdrew running seeds](leases/bt3-quick-resume-in-transmission.md)
+- [BT4: a torrent that was removed while its node restarted stayed published](leases/bt4-removed-during-a-restart.md)
+- [BT5: rtorrent never announces again, and qBittorrent never fetches from a seeder who comes back](leases/bt5-rtorrent-and-returning-seeders.md)
+- [IP1: a restored node took an IPNS name back](leases/ip1-restored-node-takes-name-back.md)
+- [IP2: during an update, the publishing node said that the name had no record](leases/ip2-name-denied-during-update.md)
+- [IP3: any member could spoil another's name for some validators](leases/ip3-spoiled-copy-of-a-name.md)
+- [IP4: what Kubo added or named while its node restarted was not published](leases/ip4-added-while-node-restarts.md)
+- [IP5: addresses under some countries' domains were dropped, and a bare IPNS name was taken for content](leases/ip5-wildcard-domains-and-bare-names.md)
 - [Attaching a client that hangs ended in "context deadline exceeded"](leases/x-attach-hangs-without-a-cause.md)
 - [`Bootstrap` failed for a libp2p host without addresses](leases/x-bootstrap-without-addresses.md)
 - [A popular torrent in qBittorrent was refused as forged](leases/x-full-torrent-refused.md)
@@ -458,6 +508,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## VPNs and the local doors
 
+- [AD3: after a move, an offer took the programs' leases out of the record](vpns-and-doors/ad3-offer-drops-undecided-leases.md)
+- [The upgrade published torrents that had been withheld for a VPN](vpns-and-doors/upgrade-published-withheld.md)
 - [The rule for VPNs stored guesses, and both published and withdrew by them](vpns-and-doors/x-guesses-were-remembered.md)
 - [What became of the leads about the gateways](vpns-and-doors/x-leads-of-the-gateways.md)
 - [A provide with a long signature or very many addresses took a core for many seconds](vpns-and-doors/x-long-provide-takes-seconds.md)
@@ -518,6 +570,16 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Commands, the Go library and packages
 
+- [CM1: a changing file was provided under a hash that it never had](commands/cm1-file-changes-while-hashed.md)
+- [CM1: a URL lost its joiners, and a multiaddr its plus](commands/cm1-paths-are-altered.md)
+- [CM2: a list of lookups that was broken off ended as if it were whole](commands/cm2-half-closed-list.md)
+- [CM2: `provide --once` succeeded, and some files had no name](commands/cm2-names-trimmed-before-offers.md)
+- [CM2: an interrupt lost all of a slow list](commands/cm2-slow-list.md)
+- [CM3: a conditional write was made whatever its condition](commands/cm3-conditional-write.md)
+- [DF6: a relative XDG_CONFIG_HOME dropped the config file](commands/df6-relative-xdg.md)
+- [A founder without its store passed its health check](commands/lost-founder-looked-healthy.md)
+- [A moderator's list kept an owner who had been unblocked](commands/moderator-kept-undone-block.md)
+- [A gateway ended a half-closed visitor's list properly, with no lines](commands/x-gateway-half-closed-list.md)
 - [A malformed row caused a panic, and some provides took the node many seconds](commands/x-fuzzed-and-worst-inputs.md)
 - [Lists published private torrents, lost rows, or refused what once worked](commands/x-leads-on-lists.md)
 - [A node whose peers had all stopped looked well for 18 s](commands/x-page-looks-well-for-18-s.md)
@@ -564,3 +626,16 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 - [A list's mark of a private torrent was lost to its form](commands/x-private-mark-lost-to-form.md)
 - [With a version 2 info hash in hex, `find --cursor` ended early and the page found nobody](commands/x-v2-cursor-ends-early.md)
 - [A version 2 info hash in hex was another key than its magnet link](commands/x-v2-hash-is-another-key.md)
+
+## Sharing and fetching files
+
+- [A file that 16 other folders had kept a share from withdrawing anything](files/x-common-file-stops-share.md)
+- [A dead link erased a partial download, and a dozen kept a good provider from delivering](files/x-dead-links-spoil-a-download.md)
+- [A shared link that came to lead elsewhere left the former folder published](files/x-link-leads-elsewhere.md)
+- [An edit through a memory map on tmpfs is not noticed](files/x-mapped-edit.md)
+- [`share --once` left the previous catalogue published](files/x-once-keeps-old-catalogue.md)
+- [A `get` that had been paused dropped its only provider](files/x-pause-drops-provider.md)
+- [`rare` lost the space at the end of a name](files/x-rare-trims-a-name.md)
+- [A shared file was "not found" when it was renamed or touched](files/x-renamed-file-is-denied.md)
+- [A second `share --once` succeeded while its withdrawal was unsaved](files/x-retry-forgets-withdrawal.md)
+- [A share with a catalogue withdrew no file when it was stopped during an outage](files/x-stop-in-an-outage.md)
