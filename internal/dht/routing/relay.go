@@ -31,18 +31,32 @@ func (r *Relay) Serve(q *rpc.Inquiry, fetch *wire.Fetch) {
 		return // The reader hears what it would if the member had been asked.
 	}
 	fetch.Get.Watch = 0 // The member would take us for the watcher.
-	// Only records are passed on, so the reader would never hear of one that has had no room. It has paid as much.
-	fetch.Get.Padded = true
-	asked := r.ask(q, wire.ForLookup, from, &fetch.Get, func(reply *wire.Packet) {
-		if answer, ok := rpc.BodyOf[*wire.Answer](reply); ok {
-			passed := &wire.Answer{Filling: answer.Filling}
-			passed.Show(answer.Records, q.Room)
-			q.Reply(passed)
-		}
-	})
+	asked := r.fetch(q, from, fetch.Get)
 	if !asked {
 		q.Refuse(wire.Busy)
 	}
+}
+
+// fetch puts get to a member, and passes its records on. It reports whether it could ask.
+func (r *Relay) fetch(q *rpc.Inquiry, from keyspace.Point, get wire.Get) bool {
+	return r.ask(q, wire.ForLookup, from, &get, func(reply *wire.Packet) {
+		answer, ok := rpc.BodyOf[*wire.Answer](reply)
+		if !ok {
+			return
+		}
+		// The reader would never hear of a record that was too long for the reply. Its Fetch has paid for any.
+		tooLong := len(answer.Records) == 0 && len(answer.Page) > 0 && len(get.Have) == 0
+		if tooLong && !get.Padded {
+			padded := get
+			padded.Padded = true
+			if r.fetch(q, from, padded) {
+				return
+			}
+		}
+		passed := &wire.Answer{Filling: answer.Filling}
+		passed.Show(answer.Records, q.Room)
+		q.Reply(passed)
+	})
 }
 
 // Forward passes a record on, if there is room to.

@@ -12,10 +12,12 @@ With both mended, the script still missed 47 of 200 keys. A relay paid only for 
 
 **Fix.** When the table overflows, or a session with declined copies ends early, the holder says `outgrown` of every key for an hour. It already did so after a restart.
 A reader also calls no page whole while most replicas say so and eight seats are unheard, since those could be all the signers. In a small network the census already prevented that.
-A relay now pays for a whole datagram, as the reader has.
+A relay that gets no record of a page now asks once more, and pays for a whole datagram.
+
+**What failed.** Padding every relayed request also cured the script. But most of those go to members who are gone, and soak seeds 12402 and 166b then failed.
 
 **Tests.** `TestAHolderThatHasDeclinedMoreKeysThanItRemembersVouchesForNoneOfThem` in `internal/dht/storage`, `TestAFullHolderDoesNotVouchForKeysThatRepairHasNotComeTo` and `TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom` in `internal/dht`,
 and `TestFullHoldersDenyNothingWhileAllItsSignersMayBeUnheard` in `internal/dht/lookup`.
 
 **Cost.** While most of a replica set is full, every lookup there that meets a silent member takes the rounds with relays, and spot checks there fail. Before, that held only for the keys that were remembered.
-A hoarder who fills the stores can bring it about for all keys. A relayed request that needs padding grows to a third of a datagram.
+A hoarder who fills the stores can bring it about for all keys. A long record takes the relay one more round trip.
