@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
@@ -51,38 +49,30 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 		network = &raised
 	}
 	if last != nil && last.ID() == network.ID() {
-		network = keepingNames(network, last)
+		network = keepingPeers(network, last, cfg.givenAgain())
 	}
 	self, err := identityIn(ctx, cfg, network, disk)
-	if err != nil || reflect.DeepEqual(network, last) {
-		return network, self, err
+	if err != nil {
+		return nil, self, err
 	}
 	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
-	if err = network.Write(path); err != nil && last != nil && last.ID() == network.ID() {
+	if !reflect.DeepEqual(network, last) {
+		err = network.Write(path)
+	}
+	if err == nil {
+		cfg.noteGiven()
+	} else if last != nil && last.ID() == network.ID() {
 		cfg.Logger.Warn("the new link cannot be written to the data folder, so give it again at the next start", "error", err)
 		return network, self, nil
 	}
 	return network, self, err
 }
 
-// keepingNames adds to network the peers that the last one gave by a DNS name, unless it has another for them.
-// Once every address that a node knows has changed, a name is its only way back.
-func keepingNames(network, last *Network) *Network {
-	kept := *network
-	for _, c := range last.Peers {
-		renamed := func(other Contact) bool { return other.Key == c.Key && isNamed(other) }
-		if isNamed(c) && !slices.ContainsFunc(slices.Concat(network.Peers, network.Bootstrap), renamed) && len(kept.Peers) < len(network.Peers)+invitedPeers {
-			kept.Peers = append(slices.Clip(kept.Peers), c)
-		}
-	}
-	return &kept
-}
-
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.
 func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.Store) (files.Identity, error) {
 	path, network := filepath.Join(cfg.Dir, files.IdentityName), joined.file()
 	if cfg.light {
-		if _, err := os.Stat(path); err == nil {
+		if !files.Absent(path) {
 			return files.Identity{}, invalid(dht.ErrNotLight)
 		}
 		return throwawayIdentity(joined), checkStore(disk, network)
@@ -90,15 +80,7 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := checkStore(disk, network); err != nil {
-			return files.Identity{}, err
-		}
-		// The link is kept first, since a mint is long enough to be interrupted.
-		if err = network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err == nil {
-			defer cfg.lookUpMeanwhile(joined, disk)()
-			self, err = mint(ctx, network, cfg.Minting)
-			self.Unused = len(cfg.Bootstrap)+len(network.Bootstrap)+len(network.Peers) == 0
-		}
+		return cfg.newIdentity(ctx, joined, disk)
 	case err != nil:
 		err = withFolderAdvice(err)
 	case self.Network != network.ID():
@@ -118,10 +100,38 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 	default:
 		return self, nil
 	}
-	if err != nil {
+	return files.Identity{}, err
+}
+
+// newIdentity mints the first identity of a data folder. It gives up as soon as the folder changes, since a disk that
+// has just been mounted may have the real one.
+func (cfg Config) newIdentity(ctx context.Context, joined *Network, disk *store.Store) (files.Identity, error) {
+	network := joined.file()
+	if err := checkStore(disk, network); err != nil {
 		return files.Identity{}, err
 	}
-	return self, self.Write(path)
+	// The link is kept first, since a mint is long enough to be interrupted.
+	if err := network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err != nil {
+		return files.Identity{}, err
+	}
+	folder := disk.Folder()
+	defer cfg.lookUpMeanwhile(joined, disk)()
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var changed error
+	self, err := mint(ctx, network, func(tried, expected uint64) {
+		changed = cmp.Or(changed, folder.Check())
+		if changed != nil {
+			giveUp()
+		} else if cfg.Minting != nil {
+			cfg.Minting(tried, expected)
+		}
+	})
+	if err != nil {
+		return files.Identity{}, cmp.Or(changed, err)
+	}
+	self.Unused = len(cfg.Bootstrap)+len(network.Bootstrap)+len(network.Peers) == 0
+	return self, folder.KeepNew(self)
 }
 
 // checkStore refuses another network's store before anything in its folder has been changed.
