@@ -16,6 +16,8 @@ A relay that gets no record of a page now asks once more, and pays for a whole d
 
 **What failed.** Padding every relayed request also cured the script. But most of those go to members who are gone, and soak seeds 12402 and 166b then failed.
 
+**What is left.** In the script's first round, just after the seven have left, 37 of 200 lookups still timed out. None did in the seven later rounds. The cause was not traced.
+
 **Tests.** `TestAHolderThatHasDeclinedMoreKeysThanItRemembersVouchesForNoneOfThem` in `internal/dht/storage`, `TestAFullHolderDoesNotVouchForKeysThatRepairHasNotComeTo` and `TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom` in `internal/dht`,
 and `TestFullHoldersDenyNothingWhileAllItsSignersMayBeUnheard` in `internal/dht/lookup`.
 
