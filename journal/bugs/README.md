@@ -431,6 +431,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [After a pause, qBittorrent turns to another tracker of the node's tier](leases/x-pause-loses-a-shared-tier.md)
+- [A restart of the node withdrew the busiest running seed](leases/x-restart-withdraws-busiest-seed.md)
 - [BT1: a torrent that was resumed during its stop stayed withdrawn](leases/bt1-resume-during-a-stop.md)
 - [BT2: one forged announce in 256 was believed](leases/bt2-one-handshake-in-256.md)
 - [BT3: a quick pause and resume in Transmission withdrew running seeds](leases/bt3-quick-resume-in-transmission.md)
@@ -570,6 +572,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Commands, the Go library and packages
 
+- [`find` printed a plus for a space in a path](commands/x-find-shows-plus-for-space.md)
 - [CM1: a changing file was provided under a hash that it never had](commands/cm1-file-changes-while-hashed.md)
 - [CM1: a URL lost its joiners, and a multiaddr its plus](commands/cm1-paths-are-altered.md)
 - [CM2: a list of lookups that was broken off ended as if it were whole](commands/cm2-half-closed-list.md)
@@ -629,6 +632,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Sharing and fetching files
 
+- [A share that was stopped after its link had changed left the former folder published](files/x-stop-after-a-new-link.md)
 - [A file that 16 other folders had kept a share from withdrawing anything](files/x-common-file-stops-share.md)
 - [A dead link erased a partial download, and a dozen kept a good provider from delivering](files/x-dead-links-spoil-a-download.md)
 - [A shared link that came to lead elsewhere left the former folder published](files/x-link-leads-elsewhere.md)
