@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
@@ -25,6 +26,7 @@ type savedAbsence struct {
 	Served   time.Time `json:"served,omitzero"`
 	Forgot   bool      `json:"forgot,omitzero"`
 	ForgotBy time.Time `json:"forgot_by,omitzero"`
+	Founded  bool      `json:"founded,omitzero"`
 
 	Inheritance inheritance `json:"inheritance,omitzero"`
 }
@@ -48,7 +50,8 @@ func jsonEntry(key string, value any) disk.Entry {
 func (r *Repairer) absenceEntry() disk.Entry {
 	a := &r.absence
 	return jsonEntry(absenceKey, savedAbsence{
-		a.whole.UTC(), a.since.UTC(), a.served.UTC(), a.forgot, a.forgotBy.UTC(), a.inheritance,
+		Whole: a.whole.UTC(), Since: a.since.UTC(), Served: a.served.UTC(),
+		Forgot: a.forgot, ForgotBy: a.forgotBy.UTC(), Founded: a.founded, Inheritance: a.inheritance,
 	})
 }
 
@@ -94,7 +97,9 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 		_ = json.Unmarshal([]byte(value), &times)
 	} else {
 		times = r.migrateAbsence(saved)
+		r.migrateTable(saved)
 	}
+	r.absence.founded = r.absence.founded || times.Founded
 	r.absence.inheritance = times.Inheritance
 	r.absence.lapsed = r.inheritedBefore()
 	// A clock that has been set back shows nothing of how long the peer was off.
@@ -107,6 +112,7 @@ func (r *Repairer) restoreAbsence(saved map[string]string) {
 		r.Save(disk.Entry{Shelf: disk.Peers, Key: newUntilKey})
 	}
 	_ = json.Unmarshal([]byte(saved[lapsedKey]), &r.lapsed)
+	r.leaveFounding()
 
 	var owing savedOwing
 	_ = json.Unmarshal([]byte(saved[owingKey]), &owing)
@@ -143,4 +149,16 @@ func (r *Repairer) migrateAbsence(saved map[string]string) (times savedAbsence) 
 		times.Whole, times.Since = heard, heard
 	}
 	return times
+}
+
+// migrateTable takes the contacts in a store of the first release, which has no lists, for lapsed members.
+func (r *Repairer) migrateTable(saved map[string]string) {
+	for _, c := range membership.FirstReleasesTable(saved) {
+		if c.Key != r.env.Self.Key && !r.hasLapsed(c.Position) && len(r.lapsed) < maxSources {
+			r.lapsed = append(r.lapsed, lapse{Position: c.Position, Key: c.Key, Noticed: r.env.Now()})
+		}
+	}
+	if len(r.lapsed) > 0 {
+		r.Save(r.lapsedEntry())
+	}
 }
