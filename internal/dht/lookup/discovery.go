@@ -49,6 +49,7 @@ func (d *discovery) prepare() routing.Route {
 		d.guidance.referrals = map[identity.Key]*referral{}
 	}
 	d.lists.ofAge = route.Own >= routing.Paths
+	d.lists.young = route.Own > 0 && !d.lists.ofAge
 	if route.Own > 0 {
 		if d.Directory.Crowded(d.plan.Point) {
 			d.foundCrowd()

@@ -127,6 +127,7 @@ func (l *Lookup) sample() sample {
 	s := sample{
 		trail: &l.trail, effort: l.effort, began: l.began, now: l.Env.Now(),
 		size: l.Size(), ofAge: l.discovery.lists.ofAge,
+		cameOfAge: l.discovery.lists.young && l.View().Lists == view.Mature,
 		polls: polls{
 			response: g.ResponseRate(), alive: g.AliveRate(), steady: g.SteadyRate(),
 			usualSinceStart: g.UsualSince(l.firstPoll), someLate: g.SomeLate(), someLateNow: g.SomeLateNow(),

@@ -37,6 +37,8 @@ type sample struct {
 	// size is the network's, and ofAge says that the peer's own list has the point and can be relied on.
 	size  float64
 	ofAge bool
+	// cameOfAge says that the list was young when the lookup took its route, and is no longer.
+	cameOfAge bool
 }
 
 // polls are the readings of a peer's rpc.Gauge and rpc.Endpoint, whose methods explain them.
@@ -75,7 +77,7 @@ func (s sample) othersAnswer() bool {
 // That is newer than the polls, which may be from while the members were starting. The size leaves out IDs that are
 // packed together, so they must also be most of those asked.
 func (s sample) mostOfAllAnswer() bool {
-	if s.round < minRounds || !s.ofAge || s.polls.strained {
+	if s.round < minRounds || (!s.ofAge && !s.cameOfAge) || s.polls.strained {
 		return false
 	}
 	listed := func(p *Peer) bool { return p.By < 0 }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,6 +53,8 @@ type scene struct {
 	// across are members of the other IP version, and bridges can ask them.
 	across  []keyspace.Point
 	bridges []*rpctest.Node
+	// directory stands in for the scene's own, if it is set.
+	directory Directory
 }
 
 func newScene() *scene { return sceneIn(rpctest.New(1)) }
@@ -159,7 +162,7 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 
 func (s *scene) finder() Finder {
 	guides := func() []membership.Guide { return slices.Clone(s.guides) }
-	f := Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: s, Guides: guides, Bridges: &s.refusals}
+	f := Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: cmp.Or[Directory](s.directory, s), Guides: guides, Bridges: &s.refusals}
 	if s.link != nil {
 		f.Link, f.View = s.link, s.link.View
 	}
