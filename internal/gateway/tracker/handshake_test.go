@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/anacrolix/torrent/mse"
 )
@@ -48,5 +50,23 @@ func TestAHandshakeThatIsRefusedByChanceDisprovesNoTorrent(t *testing.T) {
 		if hasTorrent(t.Context(), refusingAtFirst(t, had, refusals), lacked) {
 			t.Errorf("after %d refusals, the client is taken to have a torrent that it lacks", refusals)
 		}
+	}
+}
+
+// With encryption required, such a client has no handshake in the clear to fall back on.
+func TestAHandshakeByUTPThatIsRefusedByChanceDisprovesNoTorrent(t *testing.T) {
+	for refusals := range handshakeTries {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			asked := 0
+			tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return false }
+			tracker.room.hasByUTP = func(context.Context, netip.AddrPort, string) bool {
+				asked++
+				return asked > refusals
+			}
+			seed(tracker, 0, 6881, "User-Agent", "qBittorrent/4.5.2", "From", onLoopback)
+			if time.Sleep(changeTime); clientsOn(tracker, 0) == "" {
+				t.Errorf("after %d refusals, the client is taken to lack its torrent", refusals)
+			}
+		})
 	}
 }

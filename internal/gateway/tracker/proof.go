@@ -213,7 +213,7 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 			has = r.hasInClear(soon, a.at, a.hash)
 			m.hasShakenInClear.CompareAndSwap(false, has)
 		}
-		mayRefuseTCP := try == 0 || m.hasShakenByUTP.Load()
+		mayRefuseTCP := try < handshakeTries || m.hasShakenByUTP.Load()
 		if !has && mayRefuseTCP && !slices.Contains(withoutUTP, a.program) {
 			has = r.hasByUTP(soon, a.at, a.hash)
 			m.hasShakenByUTP.CompareAndSwap(false, has)
