@@ -111,7 +111,12 @@ func TestEveryCallerOfABusyNodeGetsItsMarksItsBlocksAndItsOwnPublishes(t *testin
 		check(t, err)
 		k.saw(reader.Key(), saved.Record.Seq)
 		isOwn := func(r Record) bool { return r.Owner == reader.Key() && r.Seq == saved.Record.Seq }
-		if !slices.ContainsFunc(find(t, reader, k.Key, Query{}).Records, isOwn) {
+		var next Answer
+		eventually(t, "the node takes a call", func() bool {
+			next, err = reader.Find(ctx, k.Key, Query{})
+			return !errors.Is(err, ErrBusy) // The other callers may have filled its queue.
+		})
+		if check(t, err); !slices.ContainsFunc(next.Records, isOwn) {
 			t.Error("the node's own publish does not show to its next call")
 		}
 		letCallersOn()

@@ -54,11 +54,7 @@ func forgeries(program string, port int) story {
 			h.Start("aria2c", "--no-conf", "--enable-dht=false", "--enable-dht6=false", "--enable-peer-exchange=false", "--bt-enable-lpd=false",
 				fmt.Sprint("--listen-port=", port), own.save(t, h.Host), strangers[0].save(t, h.Host), strangers[1].save(t, h.Host))
 		}
-		isFound := func(m made) bool {
-			_, err := internet.Members[0].Try(h.program, "find", m.hash())
-			return err == nil
-		}
-		timed(t, "its own torrent is found", func() bool { return isFound(own) })
+		timed(t, "its own torrent is found", func() bool { return h.isFound(internet, own) })
 		close(isPublished)
 		seen := map[string]bool{}
 		timed(t, "it has been redirected for both", func() bool {
@@ -69,8 +65,8 @@ func forgeries(program string, port int) story {
 		})
 		for range 10 {
 			time.Sleep(500 * time.Millisecond)
-			if !isFound(own) || isFound(lacked) {
-				t.Fatalf("its own torrent is found: %t, and the stranger's: %t", isFound(own), isFound(lacked))
+			if hasOwn, hasLacked := h.isFound(internet, own), h.isFound(internet, lacked); !hasOwn || hasLacked {
+				t.Fatalf("its own torrent is found: %t, and the stranger's: %t", hasOwn, hasLacked)
 			}
 		}
 	}

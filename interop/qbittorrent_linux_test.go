@@ -9,6 +9,7 @@ import (
 	"crypto/sha512"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"mime/multipart"
@@ -16,6 +17,7 @@ import (
 	"net/http/cookiejar"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -155,6 +157,25 @@ func (h *home) finds(what string, seeder *home) {
 	})
 }
 
+// isFound asks a member until it says yes or no. A lookup that times out says neither.
+func (h *home) isFound(internet *testbed.Internet, m made) (found bool) {
+	h.t.Helper()
+	testbed.Eventually(h.t, "a lookup of "+m.name+" is answered", func() bool {
+		output, err := internet.Members[0].Try(h.program, "find", m.hash())
+		found = err == nil
+		exit, exited := errors.AsType[*exec.ExitError](err)
+		switch {
+		case found, exited && exit.ExitCode() == 1:
+			return true
+		case !exited || exit.ExitCode() != 3:
+			h.t.Fatalf("find %s: %v\n%s", m.name, err, output)
+		}
+		h.t.Logf("find %s: %s", m.name, output)
+		return false
+	})
+	return found
+}
+
 // seed gives qBittorrent torrents and their files, and waits until it seeds them.
 func (h *home) seed(torrents ...made) {
 	h.t.Helper()
@@ -218,6 +239,8 @@ func (h *home) torrents() map[string]listedTorrent {
 type listedTracker struct {
 	URL, Msg string
 	Tier     int
+	// Status is 2 once the tracker has answered, and no announce from any interface is under way.
+	Status int
 	// Seeds is -1 until the tracker has answered.
 	Seeds int `json:"num_seeds"`
 }
@@ -227,6 +250,11 @@ func (h *home) trackers(m made) (trackers []listedTracker) {
 		h.ask("torrents/trackers?hash="+hash, &trackers)
 	}
 	return slices.DeleteFunc(trackers, func(tr listedTracker) bool { return tr.Tier < 0 }) // Those are its DHT and the like.
+}
+
+func (h *home) isAnswered(m made) bool {
+	trackers := h.trackers(m)
+	return len(trackers) > 0 && trackers[0].Status == 2
 }
 
 func (h *home) ask(method string, reply any) {

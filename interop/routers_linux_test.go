@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/lab/fleet/process"
@@ -114,7 +117,7 @@ func asleepAndMoved(t *testing.T, internet *testbed.Internet) {
 	node := internet.StartNode(here.newHost(2))
 	node.Await(lanternway.Client)
 
-	node.Process.Signal(syscall.SIGSTOP)
+	suspend(t, node.Process.Process)
 	node.Run("ip", "link", "delete", "eth0")
 	there.connect(node.Host, 3)
 	time.Sleep(10 * time.Second)
@@ -180,6 +183,22 @@ func timed(t *testing.T, what string, holds func() bool) {
 	})
 	if t.Logf("%s after %.1f s", what, time.Since(began).Seconds()); time.Since(began) > 2*time.Minute {
 		t.Error("that is too long")
+	}
+}
+
+// suspend returns once every thread of a child has stopped, which can be well after the signal was sent.
+func suspend(t *testing.T, p *os.Process) {
+	t.Helper()
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	var info unix.Siginfo
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Waitid(unix.P_PID, p.Pid, &info, unix.WSTOPPED|unix.WNOWAIT, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -126,9 +126,7 @@ func magnets(t *testing.T, internet *testbed.Internet) {
 	for _, m := range []made{v1, v2, hybrid, byV2} {
 		to.gets(m)
 	}
-	if got := to.trackers(v1); got[0].Seeds < 1 {
-		t.Errorf("qBittorrent has no count of seeders: %+v", got)
-	}
+	timed(t, "qBittorrent has a count of seeders", func() bool { return to.trackers(v1)[0].Seeds >= 1 })
 	timed(t, "the downloader counts as a seeder", func() bool {
 		return strings.Contains(to.Run("transmission-show", "--scrape", "v1.torrent"), "2 seeders, 0 leechers")
 	})
@@ -194,19 +192,19 @@ func resumeDuringAStop(t *testing.T, internet *testbed.Internet) {
 	h := newHome(t, internet)
 	resumed, paused, detached := makeTorrent("resumed", version1, boundURL), makeTorrent("paused", version1, boundURL), makeTorrent("detached", version1, boundURL)
 	h.seed(resumed, paused, detached)
-	isFound := func(m made) bool {
-		_, err := internet.Members[0].Try(h.program, "find", m.hash())
-		return err == nil
-	}
+	isFound := func(m made) bool { return h.isFound(internet, m) }
 	timed(t, "all are found", func() bool { return isFound(resumed) && isFound(paused) && isFound(detached) })
-	time.Sleep(3 * time.Second) // The announces from its other interfaces are answered too.
+	// libtorrent sends no stop while its start is unanswered.
+	timed(t, "the announces from all its interfaces are answered", func() bool {
+		return h.isAnswered(resumed) && h.isAnswered(paused) && h.isAnswered(detached)
+	})
 	call := func(method string, form url.Values) {
 		if _, err := h.webUI.PostForm(webUI+"torrents/"+method, form); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)
 	}
-	h.Process.Signal(syscall.SIGSTOP)
+	suspend(t, h.Process.Process)
 	call("pause", url.Values{"hashes": {resumed.hash() + "|" + paused.hash() + "|" + detached.hash()}})
 	call("removeTrackers", url.Values{"hash": {detached.hash()}, "urls": {boundURL}})
 	call("resume", url.Values{"hashes": {resumed.hash() + "|" + detached.hash()}})
