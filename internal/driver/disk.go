@@ -29,6 +29,14 @@ type mender interface {
 	Replace(entries iter.Seq[dht.Entry]) error
 }
 
+// A shared disk is a mender that others can take away or fill up while nothing is being written to it.
+type shared interface {
+	// Glance finds out cheaply whether it has been taken away. It is then Damaged.
+	Glance()
+	// Cramped reports whether Tidy may find that it is full.
+	Cramped() bool
+}
+
 // An archive is a Disk that can answer the questions among entries that it has written.
 type archive interface {
 	Answer(entries []dht.Entry) []disk.Answer
@@ -41,6 +49,8 @@ const (
 	closeWait = 20 * time.Second
 	// checkPeriod is how often the disk is read back, to find damage while the core still has everything in memory.
 	checkPeriod = time.Hour
+	// glancePeriod is how long an idle node may take to notice that its folder has changed or is full.
+	glancePeriod = 3 * time.Second
 	// maxBacklog is how many writes may wait before the disk counts as failed,
 	// which is what stops the core from making more.
 	maxBacklog = 1 << 16
@@ -89,7 +99,7 @@ func (d *Driver) write(ctx context.Context) {
 	// While retry is set the disk is in trouble, and what failed waits for it.
 	var retry <-chan time.Time
 	var syncs timer.Bucket
-	checks := time.Tick(checkPeriod)
+	checks, glances := time.Tick(checkPeriod), time.Tick(glancePeriod)
 	for {
 		written := d.written
 		if !d.mend() || !d.commit() {
@@ -97,17 +107,32 @@ func (d *Driver) write(ctx context.Context) {
 		} else if retry == nil {
 			retry = d.tidy()
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-written:
-			d.gather(ctx, &syncs)
-		case <-retry:
-			retry = nil
-		case <-checks:
-			d.check()
+		for idle := true; idle; {
+			idle = false
+			select {
+			case <-ctx.Done():
+				return
+			case <-written:
+				d.gather(ctx, &syncs)
+			case <-retry:
+				retry = nil
+			case <-checks:
+				d.check()
+			case <-glances:
+				idle = !d.needsCare(retry != nil)
+			}
 		}
 	}
+}
+
+// needsCare reports whether a glance finds new trouble. known says that the disk is being tried again anyway.
+func (d *Driver) needsCare(known bool) bool {
+	s, ok := d.disk.(shared)
+	if !ok || d.damaged() {
+		return false
+	}
+	s.Glance()
+	return d.damaged() || (!known && s.Cramped())
 }
 
 // gather waits until the backlog is worth a sync. syncs is run up by those that nobody has waited for.

@@ -52,6 +52,11 @@ type Turn struct {
 // Queued reports whether the item is waiting.
 func (t *Turn) Queued() bool { return t.place > 0 }
 
+// isOverdue reports whether it is a new key that has waited for a whole lifetime.
+func (t *Turn) isOverdue(now time.Time) bool {
+	return t.urgency == absent && t.lifetime > 0 && now.Sub(time.UnixMilli(t.by)) > t.lifetime
+}
+
 // A Need is what decides an item's turn.
 type Need struct {
 	Kind  record.Kind
@@ -264,7 +269,7 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	// They get all once they have waited for a whole lifetime, unless what has lapsed is shorter-lived still. A withdrawal has no lifetime.
 	if urgency == lapsed && len(q.waiting[absent]) > 0 {
 		first := q.waiting[absent][0].Turn()
-		overdue := first.lifetime > 0 && now.Sub(time.UnixMilli(first.by)) > first.lifetime && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
+		overdue := first.isOverdue(now) && first.lifetime <= q.waiting[lapsed][0].Turn().lifetime
 		if q.newKeysTurn = !q.newKeysTurn; q.newKeysTurn || overdue {
 			urgency = absent
 		}
@@ -280,6 +285,27 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 	q.running++
 	q.Remove(item)
 	return item, 0, true
+}
+
+// Soonest returns the item that is due first among those with a version to keep alive, and leaves it waiting.
+func (q *Queue[T]) Soonest() (item T, ok bool) {
+	for _, waiting := range q.waiting[lapsing : lapsed+1] {
+		if len(waiting) > 0 && (!ok || waiting[0].Turn().by < item.Turn().by) {
+			item, ok = waiting[0], true
+		}
+	}
+	return item, ok
+}
+
+// MayJoin reports whether an item may go in another's lot, and so take some of the pace out of turn. It may not while
+// a renewal waits that is far more pressing: any, if the item is new work, and else one with under half as long to go.
+func (q *Queue[T]) MayJoin(now time.Time, t *Turn) bool {
+	soonest, waits := q.Soonest()
+	if !waits {
+		return true
+	}
+	left := func(t *Turn) time.Duration { return max(time.UnixMilli(t.by).Sub(now), Deadline) }
+	return t.urgency <= lapsed && left(t) <= 2*left(soonest.Turn())
 }
 
 // turnTime is what an item pays as it begins.
