@@ -33,7 +33,7 @@ given the minute for the first 75 s. A download that has been given any peer kee
 A missing or empty `left` was read as 0. Now only a number that is 0, or the event `completed`, makes a seed, and the last `left` counts, since a stranger's URL comes first.
 
 aria2 says `left=0` until it has a magnet link's metadata, and nothing else in the announce differs from a fresh seed's. Its extension handshake does: it has no `metadata_size`. So the node
-asks an aria2 that claims to seed and has moved no bytes. In the test both kinds were found within 1.5 s. If the handshake fails, the node believes the announce.
+asks an aria2 that claims to seed and has moved no bytes. In the test both kinds were found within 1.5 s. A slow one is [asked again](bugs/leases/slow-aria2-called-a-seed.md). If the handshake fails, the node believes the announce.
 
 ## Names in Kubo's addresses
 

@@ -80,7 +80,8 @@ func (s sample) othersAnswer() bool {
 // as polls do that most answer in time. The size leaves out IDs that are packed together, so they must also be most of
 // those asked.
 func (s sample) mostOfAllAnswer() bool {
-	if s.round < minRounds || (!s.ofAge && !s.cameOfAge) || s.polls.behind {
+	reliable := s.ofAge || s.cameOfAge
+	if s.round < minRounds || !reliable || s.polls.behind {
 		return false
 	}
 	listed := func(p *Peer) bool { return p.By < 0 }

@@ -8,7 +8,7 @@
 That tester saw qBittorrent 4.5.2 refuse 32 of 8,000, which were exactly those. The tracker took one refusal for proof that the client did not serve the torrent.
 
 **Fix.** `shakeHands`, through which every encrypted handshake by TCP goes, tries three times with fresh keys. All three fail by chance once in 17 million.
-Handshakes by uTP already fell back to one in the clear.
+Handshakes by uTP fell back to one in the clear, which [was not enough](one-handshake-by-utp.md).
 
 **Cost.** A true "no" takes three connections in place of one.
 
