@@ -127,11 +127,12 @@ func (l *Lookup) sample() sample {
 	s := sample{
 		trail: &l.trail, effort: l.effort, began: l.began, now: l.Env.Now(),
 		size: l.Size(), ofAge: l.discovery.lists.ofAge,
+		cameOfAge: l.discovery.lists.young && l.View().Lists == view.Mature,
 		polls: polls{
 			response: g.ResponseRate(), alive: g.AliveRate(), steady: g.SteadyRate(),
 			usualSinceStart: g.UsualSince(l.firstPoll), someLate: g.SomeLate(), someLateNow: g.SomeLateNow(),
 			warned: ep.Warnings.Some(l.Env.Now()), prompt: ep.Prompt(), strained: ep.Strained(),
-			overloaded: ep.Overload() != rpc.None,
+			overloaded: ep.Overload() != rpc.None, behind: ep.Overload() == rpc.Processor,
 		},
 	}
 	s.polls.usual = g.UsualRate()

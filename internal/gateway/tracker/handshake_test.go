@@ -1,11 +1,13 @@
 package tracker
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/anacrolix/torrent/mse"
 )
@@ -97,5 +99,23 @@ func TestLibtorrentDisownsATorrentThatIsRemovedOrPausedAndNotOneThatIsFull(t *te
 		if !spoke || got != want {
 			t.Errorf("with the reason %d it disowns the torrent: %t", reason, got)
 		}
+	}
+}
+
+// With encryption required, such a client has no handshake in the clear to fall back on.
+func TestAHandshakeByUTPThatIsRefusedByChanceDisprovesNoTorrent(t *testing.T) {
+	for refusals := range handshakeTries {
+		roomStory(t, func(t *testing.T, tracker *Tracker) {
+			asked := 0
+			tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return false }
+			tracker.room.hasByUTP = func(context.Context, netip.AddrPort, string) bool {
+				asked++
+				return asked > refusals
+			}
+			seed(tracker, 0, 6881, "User-Agent", "qBittorrent/4.5.2", "From", onLoopback)
+			if time.Sleep(changeTime); clientsOn(tracker, 0) == "" {
+				t.Errorf("after %d refusals, the client is taken to lack its torrent", refusals)
+			}
+		})
 	}
 }
