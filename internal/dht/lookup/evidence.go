@@ -132,7 +132,7 @@ func (l *Lookup) sample() sample {
 			response: g.ResponseRate(), alive: g.AliveRate(), steady: g.SteadyRate(),
 			usualSinceStart: g.UsualSince(l.firstPoll), someLate: g.SomeLate(), someLateNow: g.SomeLateNow(),
 			warned: ep.Warnings.Some(l.Env.Now()), prompt: ep.Prompt(), strained: ep.Strained(),
-			overloaded: ep.Overload() != rpc.None, behind: ep.Overload() == rpc.Processor,
+			overloaded: ep.Overload() != rpc.None,
 		},
 	}
 	s.polls.usual = g.UsualRate()

@@ -77,29 +77,3 @@ func TestMostOfASmallNetworkSettlesALookupOnceTheListHasComeOfAge(t *testing.T) 
 		})
 	}
 }
-
-func TestMostOfASmallNetworkOutweighsItsWarningsButNotTheReadersOwnBacklog(t *testing.T) {
-	for name, c := range map[string]struct {
-		back    int
-		backlog time.Duration
-		settles bool
-	}{
-		"most are back":        {12, 0, true},
-		"half are back":        {10, 0, false},
-		"the reader is behind": {12, 2 * time.Second, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, link := newRestarted(c.back)
-			for _, m := range s.members[:c.back] {
-				s.us.Endpoint.Warnings.Add(s.us.Env.Now(), m.Contact.Position, restartedSize)
-			}
-			s.us.Endpoint.SetBacklog(c.backlog)
-			if link.doubt.Lists = view.Mature; !s.us.Endpoint.Strained() {
-				t.Fatal("the warnings have had no effect")
-			}
-			if r := s.look(); r.settled != c.settles {
-				t.Errorf("settled is %t after %v, with %d answers", r.settled, r.took, r.heard(s.members))
-			}
-		})
-	}
-}

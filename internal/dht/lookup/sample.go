@@ -47,8 +47,6 @@ type polls struct {
 	made                                   int
 	usualSinceStart, someLate, someLateNow bool
 	warned, prompt, strained, overloaded   bool
-	// behind says that the strain is from the peer's own processor.
-	behind bool
 }
 
 // depleted reports whether so many members have long been gone that no majority can be expected.
@@ -76,12 +74,11 @@ func (s sample) othersAnswer() bool {
 }
 
 // mostOfAllAnswer reports whether most of a small network has answered in time, and the rest have been asked again.
-// That is newer than the polls, which may be from while the members were starting. It also outweighs their warnings,
-// as polls do that most answer in time. The size leaves out IDs that are packed together, so they must also be most of
-// those asked.
+// That is newer than the polls, which may be from while the members were starting. The size leaves out IDs that are
+// packed together, so they must also be most of those asked.
 func (s sample) mostOfAllAnswer() bool {
 	reliable := s.ofAge || s.cameOfAge
-	if s.round < minRounds || !reliable || s.polls.behind {
+	if s.round < minRounds || !reliable || s.polls.strained {
 		return false
 	}
 	listed := func(p *Peer) bool { return p.By < 0 }

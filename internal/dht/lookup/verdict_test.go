@@ -188,16 +188,12 @@ func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	}
 	most, same := of(12, "R", 8, "."), func(*evidence) {}
 	late := func(e *evidence) { e.members[0].RoundTrip, e.members[1].RoundTrip = 2*LateAnswer, 2*LateAnswer }
-	warned := func(e *evidence) { e.polls.strained = true }
-	behind := func(e *evidence) { e.polls.strained, e.polls.behind = true, true }
 	expectVerdicts(t, map[string]verdictCase{
 		"most are back":                   {back(most, same), incomplete, NetworkSplit},
 		"placed IDs are most of the size": {back(of(11, "R", 20, "."), same), open, HoldersSilent},
 		"half are back":                   {back(of(10, "R", 10, "."), same), open, HoldersSilent},
 		"only half are in time":           {back(most, late), open, HoldersSilent},
-		"the reader is behind":            {back(most, behind), open, Overloaded},
-		"half are back, and have warned":  {back(of(10, "R", 10, "."), warned), open, Overloaded},
-		"most are back, and have warned":  {back(most, warned), incomplete, NetworkSplit},
+		"the reader is strained":          {back(most, func(e *evidence) { e.polls.strained = true }), open, Overloaded},
 		"its list is young":               {back(most, func(e *evidence) { e.ofAge = false }), open, HoldersSilent},
 	})
 }
