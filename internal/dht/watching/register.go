@@ -74,6 +74,9 @@ func (r *Register) Take(q *rpc.Inquiry, get *wire.Get) {
 	}
 	watcher, others := q.From(), r.byPoint[get.Point]
 	if i := slices.IndexFunc(others, func(t *token) bool { return t.watcher == watcher }); i >= 0 {
+		if others[i].value != get.Watch {
+			others[i].interest = interest{}
+		}
 		others[i].value, others[i].left, others[i].sent = get.Watch, r.env.Now(), 0
 		r.noteInterest(others[i], get)
 		return

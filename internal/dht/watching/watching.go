@@ -66,6 +66,8 @@ type watch struct {
 	reconciling bool
 	// noticed says that a notice has come since the last lookup began.
 	noticed bool
+	// readOn says that the tokens have been left for some later page.
+	readOn bool
 	// polled says that a poll has yet to settle. Its callers' retries are part of its cost, of which paid is left.
 	polled bool
 	paid   int
@@ -139,6 +141,11 @@ func (ws *Watcher) Begin(q *query.Query, cost *rpc.Traffic) (looked func(query.A
 		q.From.Salt = w.salt
 		q.Noticed, w.noticed = w.noticed, false // Holders send few notices, and pace them.
 		w.putHintsToTest()
+		if q.Noticed {
+			w.narrowTokens()
+		}
+	} else {
+		w.readOn = true
 	}
 	q.Token = w.tokenFor
 	w.awaitLookup()
@@ -152,6 +159,14 @@ func (ws *Watcher) Begin(q *query.Query, cost *rpc.Traffic) (looked func(query.A
 		if !w.ended() {
 			w.looked(p)
 		}
+	}
+}
+
+// narrowTokens has the lookup that now begins leave new tokens, if the callers no longer read on. Changes to the later
+// pages would use up the old ones. That lookup must go to the holders, as one does after a notice.
+func (w *watch) narrowTokens() {
+	if w.readOn && !slices.ContainsFunc(w.pages, func(p *page) bool { return p.After > 0 }) {
+		w.secret, w.readOn = w.secret+1, false
 	}
 }
 

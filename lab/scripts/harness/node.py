@@ -168,7 +168,7 @@ class Watch(threading.Thread):
     def run(self) -> None:
         connection = self.node.connection(None)
         try:
-            connection.request("GET", self.path + "?watch=true")
+            connection.request("GET", self.path + ("&" if "?" in self.path else "?") + "watch=true")
             response = connection.getresponse()
             self.code = response.status
             if self.code == 200:
