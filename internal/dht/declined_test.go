@@ -98,15 +98,43 @@ func (n *node) saysOutgrown(key int) (said bool) {
 	return said
 }
 
-func TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 20)
+// newFullWorld has 20 members, of whom only the signers have room.
+func newFullWorld(t *testing.T) (w *world, signers []*node, reader *node) {
+	w = newWorld(t, 20)
 	signers, full, reader := w.nodes[:8:8], w.nodes[8:20:20], w.addBehindNAT()
 	for _, n := range full {
 		n.kill()
 		n.adjust = func(cfg *Config) { cfg.Quota = 1 }
 		n.start().awaitServing()
 	}
+	return w, signers, reader
+}
+
+func TestARelayPassesOnALongRecordBesideAShortOneOrAWithdrawal(t *testing.T) {
+	t.Parallel()
+	const keys = 8
+	w, signers, reader := newFullWorld(t)
+	for i := range keys {
+		signers[0].save(provide(i))
+		if i%2 == 0 {
+			signers[0].save(withdrawal(i))
+		}
+		long := provide(i)
+		long.Addresses = longAddresses
+		signers[1].save(long)
+	}
+	kill(signers[:7])
+	w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
+	for i := range keys {
+		if r := reader.find(content(i)); len(r.Records) != 1+i%2 {
+			t.Errorf("under key %d, %d of %d records came (%v)", i, len(r.Records), 1+i%2, r.Err)
+		}
+	}
+}
+
+func TestAReaderGetsWhatFullHoldersLackFromALastSignerThatItIsBlockedFrom(t *testing.T) {
+	t.Parallel()
+	w, signers, reader := newFullWorld(t)
 	var saved []record.Record
 	for i, addresses := range [][][]byte{nil, longAddresses[:1], longAddresses, append(slices.Clone(longAddresses), make([]byte, 200))} {
 		in := provide(i)

@@ -45,8 +45,7 @@ func (r *Relay) fetch(q *rpc.Inquiry, from keyspace.Point, get wire.Get) bool {
 			return
 		}
 		// The reader would never hear of a record that was too long for the reply. Its Fetch has paid for any.
-		tooLong := len(answer.Records) == 0 && len(answer.Page) > 0 && len(get.Have) == 0
-		if tooLong && !get.Padded {
+		if get.NeedsPadding(answer) {
 			padded := get
 			padded.Padded = true
 			if r.fetch(q, from, padded) {
