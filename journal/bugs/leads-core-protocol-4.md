@@ -51,3 +51,27 @@ Neither had a forged or expired record, a rollback, a stale answer on a healed n
 ## Not tried
 
 Caches, shards, several zones, crowds, full stores and IPv6 were not run. Light clients were checked only in the two histories and in a few of the communities, and never after a night.
+
+## After the fixes to pages, watches and full holders
+
+Another model read the fixes of CR1, LM2, LM3, LM4, PG1, the newcomers' doubt and the dense replica sets, and ran real processes on three shared cores.
+Its finds are [tokens that later pages use up](watches/x-later-pages-use-up-tokens.md) and [a long record beside a short one](holders/x-relay-drops-long-beside-short.md).
+
+Tried, with no wrong answer:
+
+- One node of 12 had 200 watches of five keys with mixed parameters, and 3,650 more that hung up within 0.3 s. It and a public gateway got 8,800 lookups, most with altered or made-up cursors, also of hybrid torrents.
+  Owners updated, withdrew and expired, through kills, pauses and partitions. No node died, and no page had another key's record, an owner twice or more than its limit. All watches were right 10 s after the last write.
+  The key with over 20 owners was checked only for the number and versions of its records.
+- All 14 members had declined thousands of records, with a round trip of 100 ms. Three then left, and the reader was blocked from one. All 300 lookups of saved keys were whole, and the slowest took 1.4 s. With room it took 0.5 s.
+- The founder and two warned newcomers were killed three times, with the newcomers back 0 or 8 s earlier. None denied or settled anything, and all 11 members were right 40 s after the others came back.
+
+Read from the code, and not run:
+
+- A holder keeps one bound for all of a token's later pages. A search of over 160 owners, or one that ends early, leaves gaps below that bound, so changes there should still use up a watch's tokens.
+- The first page of any caller's lookup puts a watch's pending hints to the test. A caller that does not ask who is online can so use up a hint about a later page, and the one that does then waits for a probe.
+- A later page that is cancelled can leave a watch holding back its hints for 10 s.
+- A watch that reads 13 pages looks again whenever a record on any of them expires. That should cost over 1 kB a second for a key with a few hundred absent providers.
+- `walk.takeRenewals` also drops the gap that a hidden owner leaves, so LM3's answer should still be possible for an owner that is hidden twice in one call.
+- A watch's lookup now runs on a goroutine of its own, so a panic there ends the node even outside the core's lock. No input was found that causes one.
+
+Dense replica sets, caches, liars and an overflow of the table of updates were not run.
