@@ -63,6 +63,7 @@ Tried, with no wrong answer:
   Owners updated, withdrew and expired, through kills, pauses and partitions. No node died, and no page had another key's record, an owner twice or more than its limit. All watches were right 10 s after the last write.
   The key with over 20 owners was checked only for the number and versions of its records.
 - All 14 members had declined thousands of records, with a round trip of 100 ms. Three then left, and the reader was blocked from one. All 300 lookups of saved keys were whole, and the slowest took 1.4 s. With room it took 0.5 s.
+- A reader looked up 12,000 updated keys, twice, while three of 12 members were slow. All 408 of its other lookups, with and without `online`, had an owner that was updating twice a second.
 - The founder and two warned newcomers were killed three times, with the newcomers back 0 or 8 s earlier. None denied or settled anything, and all 11 members were right 40 s after the others came back.
 
 Read from the code, and not run:
@@ -74,4 +75,4 @@ Read from the code, and not run:
 - `walk.takeRenewals` also drops the gap that a hidden owner leaves, so LM3's answer should still be possible for an owner that is hidden twice in one call.
 - A watch's lookup now runs on a goroutine of its own, so a panic there ends the node even outside the core's lock. No input was found that causes one.
 
-Dense replica sets, caches, liars and an overflow of the table of updates were not run.
+Dense replica sets, caches and liars were not run.
