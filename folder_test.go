@@ -112,3 +112,19 @@ func TestOnlyAnEditedLinkErasesWhatALinkHasTold(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkedNetworkFileThatCannotBeChangedStopsNoFirstStart(t *testing.T) {
+	t.Parallel()
+	network, target := NewDevnet(), filepath.Join(t.TempDir(), "club.toml")
+	link := *network
+	link.Peers = []Contact{{Key: PeerKey{1}, Host: "127.0.0.1", Port: 9}}
+	check(t, network.Write(target))
+	check(t, os.MkdirAll(filepath.Join(target+".new", "in the way"), 0o700)) // Modes would not stop root.
+	for _, given := range []*Network{nil, &link} {
+		dir := t.TempDir()
+		if os.Symlink(target, filepath.Join(dir, files.NetworkName)) != nil {
+			t.Skip("this user cannot make links")
+		}
+		start(t, Config{Dir: dir, Network: given})
+	}
+}

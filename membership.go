@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"sync"
 
 	"github.com/lanternway/lanternway/internal/dht"
 	"github.com/lanternway/lanternway/internal/files"
@@ -51,25 +52,35 @@ func membership(ctx context.Context, cfg Config, disk *store.Store) (*Network, f
 	if last != nil && last.ID() == network.ID() {
 		network = keepingPeers(network, last, cfg.givenAgain())
 	}
-	self, err := identityIn(ctx, cfg, network, disk)
+	keep := sync.OnceValue(func() error { return cfg.keepNetwork(network, last) })
+	self, err := identityIn(ctx, cfg, network, disk, keep)
 	if err != nil {
 		return nil, self, err
 	}
 	// Only now, so that whoever gives up on the work that a new file asks for still has the old one.
+	return network, self, keep()
+}
+
+// keepNetwork makes network that of cfg's data folder, which had last. A file of the same network that cannot be
+// changed, such as one that is linked from /etc, stops no start.
+func (cfg Config) keepNetwork(network, last *Network) (err error) {
 	if !reflect.DeepEqual(network, last) {
-		err = network.Write(path)
+		err = network.Write(filepath.Join(cfg.Dir, files.NetworkName))
 	}
 	if err == nil {
 		cfg.noteGiven()
 	} else if last != nil && last.ID() == network.ID() {
 		cfg.Logger.Warn("the new link cannot be written to the data folder, so give it again at the next start", "error", err)
-		return network, self, nil
+		return nil
 	}
-	return network, self, err
+	return err
 }
 
 // identityIn returns the identity in cfg's data folder, once that has done all the work that the network asks.
-func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.Store) (files.Identity, error) {
+// keep writes the network there.
+func identityIn(
+	ctx context.Context, cfg Config, joined *Network, disk *store.Store, keep func() error,
+) (files.Identity, error) {
 	path, network := filepath.Join(cfg.Dir, files.IdentityName), joined.file()
 	if cfg.light {
 		if !files.Absent(path) {
@@ -80,6 +91,13 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 	self, err := files.ReadIdentity(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		if err := checkStore(disk, network); err != nil {
+			return files.Identity{}, err
+		}
+		// The link is kept first, since a mint is long enough to be interrupted.
+		if err := keep(); err != nil {
+			return files.Identity{}, err
+		}
 		return cfg.newIdentity(ctx, joined, disk)
 	case err != nil:
 		err = withFolderAdvice(err)
@@ -106,15 +124,7 @@ func identityIn(ctx context.Context, cfg Config, joined *Network, disk *store.St
 // newIdentity mints the first identity of a data folder. It gives up as soon as the folder changes, since a disk that
 // has just been mounted may have the real one.
 func (cfg Config) newIdentity(ctx context.Context, joined *Network, disk *store.Store) (files.Identity, error) {
-	network := joined.file()
-	if err := checkStore(disk, network); err != nil {
-		return files.Identity{}, err
-	}
-	// The link is kept first, since a mint is long enough to be interrupted.
-	if err := network.Write(filepath.Join(cfg.Dir, files.NetworkName)); err != nil {
-		return files.Identity{}, err
-	}
-	folder := disk.Folder()
+	network, folder := joined.file(), disk.Folder()
 	defer cfg.lookUpMeanwhile(joined, disk)()
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()

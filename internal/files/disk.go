@@ -18,7 +18,11 @@ var ErrAway = errors.New("is a link to something that is not there; mount its di
 // Open is os.OpenFile for a private file. It fails with ErrAway where that applies, and opens none in a [Folder] that
 // has changed.
 func Open(path string, flags int) (f *os.File, err error) {
-	if len(holdersOf(path)) == 0 && flags&os.O_CREATE == 0 {
+	// A handle of a folder takes the right to list it, which a link's target does not need and a secret's often lacks.
+	if flags&os.O_CREATE == 0 && (len(holdersOf(path)) == 0 || isLink(path)) {
+		if err := checkHeld(path, nil, false); err != nil {
+			return nil, err
+		}
 		f, err = os.OpenFile(path, flags, 0)
 		return f, unlessLinked(path, err)
 	}
