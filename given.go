@@ -18,7 +18,10 @@ func keepingPeers(network, last *Network, again bool) *Network {
 	kept := *network
 	switch {
 	case again:
-		kept.Peers, kept.Inviter, kept.Members, kept.Counted = last.Peers, last.Inviter, last.Members, last.Counted
+		kept.Inviter, kept.Members, kept.Counted = last.Inviter, last.Members, last.Counted
+		// A join may have had the older link, and nothing says which address is right.
+		isKept := func(c Contact) bool { return slices.Contains(last.Peers, c) }
+		kept.Peers = slices.Concat(last.Peers, slices.DeleteFunc(slices.Clone(network.Peers), isKept))
 	case network.Members == 0 && !network.Counted.IsZero():
 		// Its count has been removed by hand, to say who is left.
 	case len(network.Peers) > 0:
