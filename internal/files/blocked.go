@@ -32,6 +32,16 @@ type Blocklist struct {
 // ReadBlocklist reads the file at path, if there is one. A line that is no key is an *Error, since passing over it
 // would unblock someone.
 func ReadBlocklist(path string) (*Blocklist, error) {
+	keys, err := readBlocked(path)
+	if err != nil {
+		return nil, err
+	}
+	b := &Blocklist{path: path}
+	b.keys.Store(&keys)
+	return b, nil
+}
+
+func readBlocked(path string) ([]identity.Key, error) {
 	text, err := readText(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -49,9 +59,7 @@ func ReadBlocklist(path string) (*Blocklist, error) {
 		}
 		keys = append(keys, key)
 	}
-	b := &Blocklist{path: path}
-	b.keys.Store(new(inOrder(keys)))
-	return b, nil
+	return inOrder(keys), nil
 }
 
 // Has reports whether key is on the list.
@@ -61,19 +69,24 @@ func (b *Blocklist) Has(key identity.Key) bool { return isAmong(*b.keys.Load(), 
 func (b *Blocklist) All() []identity.Key { return slices.Clone(*b.keys.Load()) }
 
 // Set puts keys on the list or takes them off, and returns once that is on disk. It writes the file once, however many
-// they are. If it fails, nothing has changed.
+// they are. If it fails, nothing has changed. Keys that a restore or an editor has put in the file join the list.
 func (b *Blocklist) Set(keys []identity.Key, listed bool) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	last, keys := *b.keys.Load(), inOrder(slices.Clone(keys))
+	filed, err := readBlocked(b.path)
+	if err != nil {
+		return err
+	}
+	last, keys := union(*b.keys.Load(), filed), inOrder(slices.Clone(keys))
 	var next []identity.Key
 	if listed {
 		next = union(last, keys)
 	} else {
-		next = slices.DeleteFunc(slices.Clone(last), func(key identity.Key) bool { return isAmong(keys, key) })
+		next = slices.DeleteFunc(last, func(key identity.Key) bool { return isAmong(keys, key) })
 	}
 	switch {
-	case len(next) == len(last):
+	case slices.Equal(next, filed):
+		b.keys.Store(&next)
 		return nil
 	case listed && len(next) > MaxBlocked:
 		return ErrTooManyBlocked
