@@ -103,7 +103,7 @@ func (s *Store) checkOwn() error {
 }
 
 // checkOwnLog knows a sound log by its seal, since a copy that has run elsewhere has the same seed. It knows a damaged
-// one by its file, since a backup that is being unpacked looks damaged too.
+// one by its file and its head, since a backup that is being unpacked or copied looks damaged too.
 func (s *Store) checkOwnLog() error {
 	foreign := files.NotOurs("%s is not the store that this node has written, as after a restore", s.path)
 	file, err := s.system.Open(s.path, os.O_RDONLY)
@@ -115,8 +115,12 @@ func (s *Store) checkOwnLog() error {
 	if err != nil {
 		return err
 	}
-	if h, err := headOf(log); err == nil && s.onDisk.end > 0 && h.seed != s.onDisk.seed {
-		return foreign
+	if h, err := headOf(log); err == nil && s.onDisk.end > 0 {
+		// Damage makes no sound head. One that the file is too short for is that of a copy under way.
+		isArriving := h.end > log.Size() && h != s.onDisk && h != s.head
+		if isArriving || h.seed != s.onDisk.seed {
+			return foreign
+		}
 	}
 	sealed := ""
 	_, unsound := scan(log, func(_ uint32, w write) {

@@ -38,6 +38,7 @@ func TestAStoreThatIsRestoredUnderARunningNodeIsLeftAsItIs(t *testing.T) {
 		"its own from elsewhere":     {related: true},
 		"its own from elsewhere, cp": {related: true, inPlace: true},
 		"its own, but half unpacked": {related: true, half: true},
+		"its own, but half copied":   {related: true, inPlace: true, half: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := open(t, t.TempDir(), nil)
