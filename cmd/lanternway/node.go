@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -37,6 +38,8 @@ type nodeOptions struct {
 	bootstrap    []string
 	gateway      gatewayOptions
 	tracker      publicTracker
+	// tentative undoes what has been made for a node that has yet to start.
+	tentative []func()
 }
 
 func nodeCommand() *cobra.Command {
@@ -113,6 +116,13 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			return hintedError{err, networkHint}
 		}
 	}
+	defer func() {
+		if err != nil {
+			for _, undo := range slices.Backward(o.tentative) {
+				undo()
+			}
+		}
+	}()
 	server, err := o.listen(log)
 	if err != nil {
 		return err
@@ -131,7 +141,11 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return server.Meanwhile(client)
 	}
 	if o.receiptsFile != "" {
-		receipts, err := openReceiptLog(o.receiptsFile, log)
+		var receipts *receiptLog
+		err := o.prepare(o.receiptsFile, func() (err error) {
+			receipts, err = openReceiptLog(o.receiptsFile, log)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -146,6 +160,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 		return err
 	}
+	o.tentative = nil
 	slim(ctx, node, o.tracker.address != "")
 	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
 	if err != nil {
@@ -220,10 +235,21 @@ func doors(
 	return mux
 }
 
+// prepare calls open, which makes the file at path if it is missing. A start that is refused removes that again.
+func (o *nodeOptions) prepare(path string, open func() error) error {
+	undo, err := files.Tentatively(path, open)
+	o.tentative = append(o.tentative, undo)
+	return err
+}
+
 func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
 	var token string
 	if o.tokenFile != "" {
-		if token, err = files.Token(o.tokenFile); err != nil {
+		err = o.prepare(o.tokenFile, func() (err error) {
+			token, err = files.Token(o.tokenFile)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
