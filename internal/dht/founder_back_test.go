@@ -57,8 +57,13 @@ func TestAFounderThatWasReplacedSettlesNothingOldWhenItIsBack(t *testing.T) {
 				f.start()
 				v.expectNothingOld(f)
 				v.expectNothingOld(f)
-				f.forget(f) // At a new address its disk may be an image, so it denies no key before that.
-				v.run(time.Minute)
+				if !f.Lost() {
+					t.Fatal("at a new address, it takes its disk for all that the community has")
+				}
+				f.forget(f)
+				for range 3 {
+					v.expectNothingOld(f)
+				}
 				f.expect(content(1))
 				return
 			case "paused":

@@ -38,3 +38,24 @@ A model that tested upgrades, backups, small clubs, followed lists and the rule 
 ## Not tried
 
 The Debian package and systemd, Docker, macOS and Windows, qBittorrent across an upgrade, the page, stores with over 47,000 records, and liars.
+
+## The fixes of the data folder
+
+Another model tried to break [the rule for data folders](../own-folder.md), and read the fixes above. These leads are only read.
+
+- A token or a file of receipts in the data folder is opened before the node starts. If the disk is mounted during the mint, the node takes the real identity, but should keep the bare mount point's token and write its receipts there.
+- A restore of the same identity can lose its `followed.json`, `programs.json` or `network.toml` to a change within three seconds, as it lost its blocks.
+- A store that is deleted and made again as an empty file counts as another's, so the node does not write it anew from memory.
+- A linked identity whose target is read-only cannot take the work of a raise, which is then done again at each start. `join` fails if `network.toml` is such a link. 48d5d43a replaced the link.
+- If two nodes are first started at the same instant with one token file, the one that is refused may remove the token that the other has read.
+- The documented backup by `tar` has only the link of a linked store or identity.
+- A founder that has no other member is lost whenever its container gets a new address.
+
+These worked on real processes, as an unprivileged user, through offers, blocks and restarts:
+
+- A data folder that is a link, a relative path, a bind mount, an overlay, or in an overlay's lower layer.
+- An identity that is a read-only link or bind mount, or is rewritten by `sed -i`. A linked store, blocklist or token.
+- `cp -a`, `cp -al`, `chown`, `chmod` and `touch` on the folder of a running node. Its lock or store was deleted, and its folder was moved and linked back.
+- The upgrade from 48d5d43a of clubs of 2, 3 and 9 members and a client, two of them after a night.
+
+NFS, FUSE, FAT, `rsync` itself, logrotate and the README's commands were not tried. Nor were the fixes of the moderator, the VPN's migration and the new founder, beyond reading them.
