@@ -57,5 +57,9 @@ These worked on real processes, as an unprivileged user, through offers, blocks 
 - An identity that is a read-only link or bind mount, or is rewritten by `sed -i`. A linked store, blocklist or token.
 - `cp -a`, `cp -al`, `chown`, `chmod` and `touch` on the folder of a running node. Its lock or store was deleted, and its folder was moved and linked back.
 - The upgrade from 48d5d43a of clubs of 2, 3 and 9 members and a client, two of them after a night.
+- The README's first file at difficulty 2, with a home that is a link, and a file of receipts that was truncated as logrotate does. This one ran as root.
 
-NFS, FUSE, FAT, `rsync` itself, logrotate and the README's commands were not tried. Nor were the fixes of the moderator, the VPN's migration and the new founder, beyond reading them.
+Ten members also offered, withdrew and blocked for 150 s, once before the fixes and once after. They had 85 faults in all: kills, pauses, covering mounts, moved folders, deleted stores and live backups.
+No identity was lost, nor any of about 6,000 confirmed words and 6,000 blocks, and no answer was wrong. In the last check 25 of 5,991 lookups got 503, which was not traced.
+
+NFS, FUSE, FAT, and `rsync` and logrotate themselves were not tried. Nor were the fixes of the moderator, the VPN's migration and the new founder, beyond reading them.
