@@ -68,6 +68,7 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [split.md](split.md) | Telling an outage from a partition: the smaller side does not save, and a census decides close calls. Also newcomers and light clients among liars. *In part superseded* by [sides.md](sides.md) |
 | [sides.md](sides.md) | A reader's bar that follows from the writer's, fresh counts, and what members say is usual |
 | [denials.md](denials.md) | False denials in partitions that the bar alone did not end, and a second reading of the census |
+| [roll-call.md](roll-call.md) | Writers and readers that always meet. It is begun, and is not in the product yet |
 | [paging-in-the-core.md](paging-in-the-core.md) | One place that says "not found" or "no more", hybrid torrents, and what clients do with unconfirmed providers |
 | [thinned-homes.md](thinned-homes.md) | Telling a home that an outage has thinned from a dead one, and lookups under heavy loss |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart. *In part superseded* by [verdict.md](verdict.md) |
@@ -132,6 +133,7 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [absence.md](absence.md) | One rule for a member that was away, members who have lapsed, and what the rule costs. *In part superseded* by [testimony.md](testimony.md) |
 | [testimony.md](testimony.md) | What it takes to say "not found" after an absence, what that costs, and the histories that still look alike. *In part superseded* by [witnesses.md](witnesses.md) |
 | [witnesses.md](witnesses.md) | Why a fifth of liars could speak for a shift of a large club, and the count of the whole neighbourhood that ends it. *In part superseded* by [absentees.md](absentees.md) |
+| [own-folder.md](own-folder.md) | Why a node writes only to the folder that it opened |
 | [absentees.md](absentees.md) | Doubts that outlasted their cause: who can have signed bounds what is missing. Also members who all lose their disks, and the histories that look alike |
 | [liars-about-absences.md](liars-about-absences.md) | The best lies about absences, three sure replicas or eight, and what the soak of nights found |
 | [late-holders.md](late-holders.md) | Waiting for a sole holder who answers late, what a late liar gains by that, and why the rule was taken out |
@@ -244,6 +246,8 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | Page | Subject |
 |---|---|
 | [test-order.md](test-order.md) | Why `make test` runs the real-time tests apart from the simulations, and in memory |
+| [repeated-runs.md](repeated-runs.md) | Why each test failed when those in real time were repeated on starved cores |
+| [earlier-scripts.md](earlier-scripts.md) | What the testers' scripts from 48d5d43a and before show on protocol 4 |
 | [scripts.md](scripts.md) | One harness for the scripts on real processes, which of them are kept, and the checked history as one program |
 | [simulator.md](simulator.md) † | How the simulator scales |
 | [world-grid.md](world-grid.md) | Fitting two million peers into the simulator, and what only that size shows |
@@ -304,6 +308,11 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [test-changes/check-2.md](test-changes/check-2.md) | A second reader's verdict on the tests changed since 92c0386, and on the six former expected failures |
 | [test-changes/check-3.md](test-changes/check-3.md) | The same since 368544a6, and how liars can use the core's new rules |
 | [test-changes/check-4.md](test-changes/check-4.md) | The same since 6d6bff29 |
+| [test-changes/readers-since-protocol-4.md](test-changes/readers-since-protocol-4.md) | A second reader's verdict on the changed tests of readers, pages and watches |
+| [test-changes/folders-since-protocol-4.md](test-changes/folders-since-protocol-4.md) | A second reader's verdict on the changed tests of founders and data folders |
+| [test-changes/owners-and-addresses-since-protocol-4.md](test-changes/owners-and-addresses-since-protocol-4.md) | A second reader's verdict on the changed tests of owners and addresses |
+| [test-changes/tracker-and-files-since-protocol-4.md](test-changes/tracker-and-files-since-protocol-4.md) | A second reader's verdict on the changed tests of the tracker and of files |
+| [test-changes/repeated-runs.md](test-changes/repeated-runs.md) | The tests that changed after the repeated runs, and a second reader's verdict |
 | [test-changes/check-since-48d5d43a.md](test-changes/check-since-48d5d43a.md) | The same since 48d5d43a, and which of the new limits are bugs |
 | [test-changes/checked-since-676ef0fa.md](test-changes/checked-since-676ef0fa.md) | The same since 676ef0fa |
 | [test-changes/checked-since-1b7f746a.md](test-changes/checked-since-1b7f746a.md) | The same since 1b7f746a, with the limits for absentees and partitions |

@@ -11,6 +11,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Keeping records
 
+- [A relay never passed on a long record that shared its key with a short one](holders/x-relay-drops-long-beside-short.md)
 - [A member on a data folder of the first release waited for nobody](holders/first-format-missed-nobody.md)
 - [LM2: full holders vouched for keys whose records they had no room for](holders/lm2-full-holders-deny-saved.md)
 - [A founder that had started afresh vouched for the community that it joined (partly fixed)](holders/new-founder-vouched.md)
@@ -157,6 +158,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [A lookup that began with a young list timed out though most members had answered](lookups/list-comes-of-age-during-a-lookup.md)
 - [LM3: a busy reader left live owners off a page, and called it whole](lookups/lm3-busy-reader-drops-owners.md)
 - [A verifying client called a page whole that lacked a live owner](lookups/x-gateway-behind-hides-owner.md)
 - [A gateway that woke from a sleep gave its old answers as fresh](lookups/x-gateway-sleeps.md)
@@ -238,6 +240,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Joining, links and addresses
 
+- [A good link was ignored after a `join` with an old one](membership/x-link-given-again-is-ignored.md)
 - [Saved records were withdrawn while one IP version was merely unknown](addresses/ad1-unknown-address-withdraws.md)
 - [A home kept its old IPv6 address, and that held up the new IPv4 one](addresses/ad2-old-ipv6-address-stands.md)
 - [Behind a pool of addresses, a node kept the address that it had left](addresses/ad2-pool-keeps-dead-address.md)
@@ -324,6 +327,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Watches
 
+- [A watch that had once read later pages missed the notice of a change to its first](watches/x-later-pages-use-up-tokens.md)
 - [LM4: many callers of the same keys kept their watches from ever settling](watches/lm4-shared-watches-never-settle.md)
 - [PG1: a watch that asked who is online did not cover the pages that decided its own](watches/pg1-watch-misses-online-provider.md)
 - [W1: watches of popular keys went deaf, with no fault and no liar](watches/w1-deaf-on-popular-keys.md)
@@ -367,6 +371,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Overload and floods
 
+- [Warnings from a slow start kept lookups open though most members had answered](overload/warnings-outweigh-a-majority.md)
 - [LM1: renewed records expired while their owner imported a list](overload/lm1-import-displaces-renewals.md)
 - [New: a hot key's lookups failed among 20% liars](overload/x-hot-key-fails-among-liars.md)
 - [X1: brief records lapsed behind their owner's library](overload/x1-brief-records-wait-behind-a-library.md)
@@ -392,6 +397,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Disks and logs
 
+- [A block overwrote a blocklist that had just been restored](disks/x-block-overwrites-restored-list.md)
+- [A store that was being copied in was taken for damage](disks/x-half-copied-store.md)
+- [A linked identity or network file kept a node from starting](disks/x-linked-files-stop-the-start.md)
+- [A refused start left a token and a file of receipts](disks/x-refused-start-leaves-token.md)
 - [DF1: a new identity was written over the real one](disks/df1-late-disk-loses-identity.md)
 - [DF2: a running node wrote its store over the real one](disks/df2-late-disk-loses-store.md)
 - [DF3: what was confirmed while the disk was away went to the bare mount point](disks/df3-bare-mount-point.md)
@@ -431,6 +440,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [One refused handshake by uTP left a torrent unpublished](leases/one-handshake-by-utp.md)
+- [A slow aria2 without metadata was published as a seed](leases/slow-aria2-called-a-seed.md)
 - [After a pause, qBittorrent turns to another tracker of the node's tier](leases/x-pause-loses-a-shared-tier.md)
 - [A restart of the node withdrew the busiest running seed](leases/x-restart-withdraws-busiest-seed.md)
 - [BT1: a torrent that was resumed during its stop stayed withdrawn](leases/bt1-resume-during-a-stop.md)
