@@ -14,7 +14,8 @@ starting, so under 40% had a reply. [The rule that a majority outweighs the poll
 | [The reader's list was young when the lookup began](bugs/lookups/list-comes-of-age-during-a-lookup.md) | That lookup's 8 s. One that began 0.7 s later on the same node settled in 1.3 s |
 | [The others had warned of an overload while they started](bugs/overload/warnings-outweigh-a-majority.md) | 20 to 23 s after all 12 served, for all 13 lookups that were repeated until they settled |
 
-Both are fixed, and the test has not changed. **It still fails on cores that are starved enough.** Every time-out that was traced with the fixes had one of two causes:
+The first is fixed. The fix for the second let wrong answers through and has been undone, so what follows was measured with one fix more than there is now.
+The test has not changed. **It still fails on cores that are starved enough.** Every time-out that was traced with both fixes had one of two causes:
 
 - The reader itself had been over a second behind with its socket. It then does not settle on 12 of 20 for ten seconds, since it may have missed the others' replies. That is meant.
 - The reader was strained, and its budget of retries kept the lookup from the two rounds that the rule needs. That is open. Waiving the rounds would settle on a bare majority during an overload, and has not been tried.

@@ -11,9 +11,20 @@ The success that the first test had demanded also kept the node's place in a sha
 
 No test of the tracker's package fails if a stop does not wait for the disk. Neither version of the first test looked at that.
 
-## Changed by that model, and yet to be checked by another
+## Changed by that model
 
 | Test | What it demanded | What it demands now, and why |
 |---|---|---|
 | `TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn` | A torrent is withdrawn if the client refuses it without a reason and shakes hands for another | That torrent stays, since [a running one can look the same](../bugs/leases/x-restart-withdraws-busiest-seed.md). A new case demands the withdrawal if that client gives its reason. The other cases are unchanged |
 | `TestVectors` | An address is shown as the multiaddr library writes it | A space in its path is shown as `%20`. No earlier vector has one, so none has changed |
+
+## The second reading
+
+Another model, which had written neither change, checked those two.
+
+| Test | Verdict |
+|---|---|
+| `TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn` | **The old case was wrong, and the new ones are as exact.** It demanded a withdrawal on evidence that a running seed also gives. The test fails if a mere refusal ends a lease, and if a stated reason does not. The product does less than before: with uTP off, a stopped torrent stays until its lease runs out |
+| `TestVectors` | **As strict.** The comparison is still exact, and one vector was added and none changed. The library escapes a real plus as `%2B`, so only spaces are replaced. The new vector has both |
+
+On real processes, the scripts `clients/running_torrents`, `programs/stop-during-restart-is-lost` and `inputs/space_in_path` passed once each.

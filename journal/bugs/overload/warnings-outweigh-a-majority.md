@@ -1,4 +1,4 @@
-# Warnings from a slow start kept lookups open though most members had answered
+# Warnings from a slow start keep lookups open though most members have answered
 
 **Found by** a model that traced the failures of `TestKillAndRestart` on starved cores.
 
@@ -7,9 +7,8 @@
 **Cause.** Members that fall behind while they start warn their neighbours. Many warnings make a reader strained for 30 s, unless half of its polls are prompt.
 Those polls were from the start too, and 25% to 34% had a reply. A strained reader did not use the rule that a majority of the whole list outweighs the polls.
 
-**Fix.** Only the reader's own backlog now keeps it from that rule. Polls that half of the members answer in time already outweigh warnings, and a lookup that more than half of
-all members have answered in time is a better sample. Liars cannot use that unless they are most of the network.
+**Tried, and undone.** Only the reader's own backlog was to keep it from that rule, since a lookup that most members have answered in time seemed a better sample than the polls.
+But IDs that are placed around a key can be that majority, while the polls leave them out. [A second reading](../../test-changes/repeated-runs.md#the-second-reading) got old versions as settled that way.
+The time-outs therefore remain. Waiving only the warnings, and not the polls that show slow members, has not been tried.
 
-**Cost.** In a small network, a reader with a prompt majority no longer waits for an overloaded minority just because its polls are poor. One with good polls never did.
-
-**Tests.** `TestMostOfASmallNetworkOutweighsItsWarningsButNotTheReadersOwnBacklog` and `TestMostOfASmallNetworkOutweighsThePolls`, which has [changed](../../test-changes/repeated-runs.md).
+**Test.** `TestMostOfASmallNetworkOutweighsThePolls` demands that a strained reader waits.
