@@ -266,6 +266,9 @@ func (r *Rule) gather() (v view, doubts map[string][]doubt, err error) {
 		for i := range v.exits {
 			v.exits[i].verified = v.exits[i].verified && !r.rechecked.IsZero()
 		}
+		if err == nil {
+			v.hasGap, err = v.hides(r.state.Gap, r.system)
+		}
 		doubts = map[string][]doubt{}
 		for id, s := range r.state.Sources {
 			if err == nil {

@@ -30,6 +30,8 @@ type state struct {
 	// that could have carried a program's traffic.
 	HadTunnel bool     `json:"had_tunnel,omitempty"`
 	Carriers  []string `json:"carriers,omitempty"`
+	// Gap is the last that was seen.
+	Gap gap `json:"gap,omitzero"`
 	origin.Known
 	Confirmations []confirmation `json:"confirmations,omitempty"`
 }

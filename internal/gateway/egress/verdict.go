@@ -104,6 +104,7 @@ func (v verdict) fix(program string, at view) string {
 // observe remembers what the machine shows, and ends the confirmations that this outdates.
 func (s *state) observe(v view) {
 	s.HadTunnel = s.HadTunnel || len(v.Tunnels) > 0 || v.HasPolicy
+	s.noteGap(v)
 	for _, c := range v.Carriers {
 		s.noteCarrier(c.Name)
 	}
@@ -202,7 +203,7 @@ func (v view) doubtsAbout(s source, sys system) (doubts []doubt, _ error) {
 			doubts = with(doubts, d)
 		}
 		doubts = with(doubts, doubt{Kind: kind(s.Unseen)})
-		if v.tunnel() != "" && v.tunnelOf(e) != v.tunnel() {
+		if v.hasGap || (v.tunnel() != "" && v.tunnelOf(e) != v.tunnel()) {
 			doubts = with(doubts, doubt{Kind: halfCovered})
 		}
 	}

@@ -32,6 +32,8 @@ type view struct {
 	device string
 	// exits has one for each IP version in which the node has a public address, or one for IPv4 while it has none.
 	exits []exit
+	// hasGap says that the tunnel is known to leave out an IP version that has no exit for now.
+	hasGap bool
 }
 
 // An exit is one of the node's public addresses, and the way that leads there.
