@@ -83,7 +83,10 @@ func (a *Address) Scattered() bool { return a.changes == scatteredAfter && a.ip.
 
 // Abstain takes a voter that was silent, which is half a vote for the address that stands, if any does. So
 // it takes over a third of all who are drawn to move a peer, and liars cannot once the honest have died.
+//
+// It also takes back one change, or silence could keep the vote level for as long as liars need to fake a pool.
 func (a *Address) Abstain(standing netip.AddrPort) {
+	a.changes = max(a.changes, 1) - 1
 	if a.half = !a.half; a.half || !standing.IsValid() {
 		return
 	}

@@ -1,11 +1,13 @@
 package nat
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/testseed"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -42,6 +44,43 @@ func TestAPeerBehindAPoolTakesOneOfItsAddressesAndKeepsThat(t *testing.T) {
 func TestAVoteThatIsSplitAmongSubnetsKeepsNoDeadAddress(t *testing.T) {
 	s, _ := behindPool(256)
 	if s.Advance(2 * time.Minute); len(s.Addresses()) > 0 {
+		t.Errorf("its addresses are %v", s.Addresses())
+	}
+}
+
+func TestLiarsCannotFakeAPoolWhileHalfOfTheMembersAreSilent(t *testing.T) {
+	for start := range 8 {
+		s := newScene(100)
+		s.us.Admits = s.byPort
+		s.Advance(5*time.Minute + time.Duration(start)*7*time.Second)
+		old, renumbered := s.us.Addr, netip.AddrPortFrom(numbered(1<<16+1).Addr(), 7500)
+		lies := map[netip.AddrPort]netip.AddrPort{}
+		for i, liar := range s.members[:20] {
+			lies[liar.Addr] = netip.AddrPortFrom(numbered(1<<16+100+i).Addr(), 7500)
+		}
+		for _, silent := range s.members[50:] {
+			silent.Serve = rpctest.Silent
+		}
+		s.us.Replied = func(from wire.Contact, reply *wire.Packet) {
+			reply.To = cmp.Or(lies[from.Addr], renumbered)
+			s.Replied(from, reply)
+		}
+		s.Changed = func() {
+			if got := s.Addresses(); len(got) > 0 && got[0] != old && got[0].Addr() != renumbered.Addr() {
+				t.Errorf("it has taken %v", got)
+			}
+		}
+		s.Advance(5 * time.Minute)
+	}
+}
+
+func TestAPoolIsNoticedThoughAQuarterOfTheMembersAreSilent(t *testing.T) {
+	s, pool := behindPool(1)
+	for _, silent := range s.members[75:] {
+		silent.Serve = rpctest.Silent
+	}
+	found := func() bool { return len(s.Addresses()) == 1 && pool.Contains(s.Addresses()[0].Addr()) }
+	if s.Until(2*time.Minute, found); !found() {
 		t.Errorf("its addresses are %v", s.Addresses())
 	}
 }
