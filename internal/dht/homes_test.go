@@ -95,6 +95,10 @@ func TestAnIPv6AddressThatTheMachineHasLeftIsGivenUpThoughMostVotersAreOff(t *te
 			n.contact.Addr = publicV4(99)
 			n.setLocal(n.contact.Addr, n.also)
 		},
+		"after a time without a link": func(n *node, _ netip.AddrPort) {
+			n.setLocal()
+			n.setLocal(n.contact.Addr, n.also)
+		},
 		"stopped": func(n *node, _ netip.AddrPort) { n.kill(); n.start() },
 	} {
 		w := newPublicWorld(t, 20, func(i int, n *node) {

@@ -21,8 +21,11 @@ func (m *Monitor) MayBeAt(ip netip.Addr) bool {
 // silent could keep it standing for as long as they are listed. The new one needs a vote, as a VPN may hide it.
 func (m *Monitor) followMachine(f *family, before *Local) {
 	left := f.public.IsValid() && m.local.hasLeft(f.public.Addr(), before)
-	replaced := left && m.local.public[f.ip].IsValid()
-	switch had := before.public[f.ip]; {
+	had, has := before.public[f.ip], m.local.public[f.ip]
+	// A machine without a link has no address in either version, and keeps the standing ones until it is back.
+	isBackElsewhere := f.public.IsValid() && !had.IsValid() && has.Addr() != f.public.Addr()
+	replaced := (left || isBackElsewhere) && has.IsValid()
+	switch {
 	case !f.public.IsValid() && had.IsValid() && m.local.hasLeft(had.Addr(), before):
 		m.Changed() // MayBeAt has.
 	case !m.ep.Families.Usable[f.ip]:
