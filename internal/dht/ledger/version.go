@@ -241,6 +241,19 @@ func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 	return d
 }
 
+// Remainder is for a row whose Draft is a withdrawal for lack of an address. It returns a version with what is still
+// offered of the last, if that is all that is. It has the same IPs and lasts no longer, so it tells readers nothing new.
+func (r *Row) Remainder(s Setting, keep time.Time) (d record.Draft, ok bool) {
+	v := r.Version
+	if v.IsZero() || !v.Live(s.EndOf(0)) || r.Stage == Outdated || r.Exposed(s) {
+		return d, false
+	}
+	s.IPs = v.IPs()
+	d = r.Draft(s, keep)
+	d.Expires = earliest(d.Expires, v.Expires())
+	return d, !d.Withdrawn && len(without(s.IPs.FillAll(d.Claims), v.Addresses())) == 0
+}
+
 // withProof makes a withdrawal fit for an IPNS name. Holders take it only with an IPNS record that was valid at its
 // date.
 func (r *Row) withProof(d record.Draft, s Setting) record.Draft {

@@ -230,7 +230,13 @@ func (a *attempt) sign() {
 		return
 	}
 	// The disk may lack what was signed before this start, and its holders need not be there to say so.
-	draft := row.Draft(s, s.Now.Add(p.forgottenFor()))
+	keep := s.Now.Add(p.forgottenFor())
+	draft := row.Draft(s, keep)
+	if draft.Withdrawn && a.call == 0 {
+		if rest, ok := row.Remainder(s, keep); ok {
+			draft = rest
+		}
+	}
 	draft.Key, draft.Owner = e.key, p.env.Self.Key
 	r, err := draft.Sign(p.env.Network, p.env.Keys)
 	if err != nil {
