@@ -241,11 +241,12 @@ func (r *Row) Draft(s Setting, keep time.Time) record.Draft {
 	return d
 }
 
-// Remainder is for a row whose Draft is a withdrawal for lack of an address. It returns a version with what is still
-// offered of the last, if that is all that is. It has the same IPs and lasts no longer, so it tells readers nothing new.
+// Remainder is for a row whose Draft is a withdrawal for lack of an address. If the row offers only some of what its
+// version does, it returns one with that. This has the same IPs and lasts no longer, so it tells readers nothing new.
 func (r *Row) Remainder(s Setting, keep time.Time) (d record.Draft, ok bool) {
 	v := r.Version
-	if v.IsZero() || !v.Live(s.EndOf(0)) || r.Stage == Outdated || r.Exposed(s) {
+	stands := !v.IsZero() && v.Live(s.EndOf(0)) && r.Stage != Outdated
+	if !stands || r.Exposed(s) {
 		return d, false
 	}
 	s.IPs = v.IPs()

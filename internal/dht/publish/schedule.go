@@ -79,7 +79,8 @@ func (e *entry) nextTurn(s ledger.Setting) (at time.Time, wanted bool) {
 	case e.current != nil:
 		// Receipts may take longer than a short-lived version lasts, and its holders need the next one all the same.
 		lifetime := e.Lifetime(s)
-		if lifetime == 0 || e.current.record.IsZero() || e.current.record != e.Version || e.Version.Withdrawn() {
+		offersVersion := !e.current.record.IsZero() && e.current.record == e.Version
+		if lifetime == 0 || !offersVersion || e.Version.Withdrawn() {
 			return at, false
 		}
 		if e.task == ledger.Renew && e.current.call == 0 && !e.RanksLow(s) {

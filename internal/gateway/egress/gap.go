@@ -27,7 +27,8 @@ func (s *state) noteGap(v view) {
 // hides reports whether the machine still goes out through g, at an address that the node does not know.
 func (v view) hides(g gap, sys system) (bool, error) {
 	isKnown := slices.ContainsFunc(v.exits, func(e exit) bool { return e.public.Is6() == g.Is6 })
-	if g.Tunnel == "" || g.Tunnel != v.tunnel() || v.device != "" || isKnown {
+	isInIt := g.Tunnel != "" && g.Tunnel == v.tunnel()
+	if !isInIt || v.device != "" || isKnown {
 		return false, nil
 	}
 	way, err := sys.way(v.Table, routes.Sender{Is6: g.Is6, User: uint32(os.Geteuid())})
