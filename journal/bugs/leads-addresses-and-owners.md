@@ -12,6 +12,7 @@ A model tested the fixes for AD1 to AD7, LM1, LM5 and IP1 to IP5, and the upgrad
 ## Seen on real processes
 
 - A PUT with another port, without an IPv4 address, gives 503 and has the saved offer withdrawn. Readers get 404 until the address is back. It was the same at 46615e54.
+- With 8 of 15 members off and 3 lying, four of eight renumbered homes still published their old address after three minutes. That was one run of two with the fix for faked pools, and the one run at 46615e54.
 - After several changes of its IPv6 address in two minutes, a node was without one for over 20 s after its voters were back. It had probably used up its budget of polls.
 - In a network that was seconds old and whose member had just moved into a VPN, five lookups in a row did not settle. That was one run of three.
 

@@ -2,7 +2,8 @@
 
 **Found by** a model that tested the fixes for addresses. It first showed as a slow test, and then on real nodes: `b-address/withdrawal-without-address-floods`.
 
-**How it showed.** The user moved an offer to another port while the machine had no IPv4 address, so the old one was withdrawn. With a round trip of 400 ms, the node then sent 105 datagrams a second, and not 2. With 150 ms it did not.
+**How it showed.** The user moved an offer to another port while the machine had no IPv4 address, so the old one was withdrawn. With a round trip of 400 ms, the node then sent 105 to 110 datagrams a second, and not 2.
+It did so at 46615e54 too, and not with 150 ms.
 
 **Cause.** A renewed offer gets its next turn once its version is near its end, even during an attempt. A withdrawal has ended already, so each attempt was overtaken before its receipts came.
 
