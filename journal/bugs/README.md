@@ -158,6 +158,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [Placed IDs can deny a key while the members of a small network are slow](lookups/x-placed-and-slow.md)
 - [A lookup that began with a young list timed out though most members had answered](lookups/list-comes-of-age-during-a-lookup.md)
 - [LM3: a busy reader left live owners off a page, and called it whole](lookups/lm3-busy-reader-drops-owners.md)
 - [A verifying client called a page whole that lacked a live owner](lookups/x-gateway-behind-hides-owner.md)
@@ -240,6 +241,11 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Joining, links and addresses
 
+- [A fifth of the members chose a home's address by faking a pool](addresses/x-liars-faked-a-pool.md)
+- [Without DHCP, a client's stop withdrew the user's offer too](addresses/x-offer-ended-with-a-lease.md)
+- [A machine whose link had been down kept its old IPv6 address](addresses/x-reconnect-kept-old-ipv6.md)
+- [Two clients can make a member with a forwarded port step down](addresses/x-two-silent-clients.md)
+- [On a slow line, a withdrawal for lack of an address was sent without end](addresses/x-withdrawal-never-finished.md)
 - [A good link was ignored after a `join` with an old one](membership/x-link-given-again-is-ignored.md)
 - [Saved records were withdrawn while one IP version was merely unknown](addresses/ad1-unknown-address-withdraws.md)
 - [A home kept its old IPv6 address, and that held up the new IPv4 one](addresses/ad2-old-ipv6-address-stands.md)
@@ -521,6 +527,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## VPNs and the local doors
 
+- [A client that was withheld for its home's IPv6 address was published](vpns-and-doors/x-half-covered-was-published.md)
 - [AD3: after a move, an offer took the programs' leases out of the record](vpns-and-doors/ad3-offer-drops-undecided-leases.md)
 - [The upgrade published torrents that had been withheld for a VPN](vpns-and-doors/upgrade-published-withheld.md)
 - [The rule for VPNs stored guesses, and both published and withdrew by them](vpns-and-doors/x-guesses-were-remembered.md)
