@@ -446,6 +446,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [BT4: a torrent that is paused during its first announce stays published](leases/bt4-paused-during-first-announce.md)
 - [One refused handshake by uTP left a torrent unpublished](leases/one-handshake-by-utp.md)
 - [A slow aria2 without metadata was published as a seed](leases/slow-aria2-called-a-seed.md)
 - [After a pause, qBittorrent turns to another tracker of the node's tier](leases/x-pause-loses-a-shared-tier.md)

@@ -1,6 +1,6 @@
 # Leads on addresses and owners
 
-A model tested the fixes for AD1 to AD7, LM1, LM5 and IP1 to IP5, and the upgrade of a withheld program. A lead is not a known bug. Its scripts are named `b-address/...`, and are not in `lab/scripts`.
+A model tested the fixes for AD1 to AD7, LM1, LM5 and IP1 to IP5, and the upgrade of a withheld program. A lead is not a known bug. Its scripts are not in `lab/scripts`.
 
 ## What held, on real processes
 

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,5 +127,22 @@ func TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline(t *testing.T) {
 		got := get(tracker, download, "User-Agent", "qBittorrent/4.5.2").Body.String()
 		knownbug.Shows(t, "BT5-returning-seeder", strings.Contains(got, "5:peers6:"),
 			"the client is given the absent seeder, and after failing there dials it only by uTP")
+	})
+}
+
+func TestATorrentThatLibtorrentPausesBeforeItsStartIsAnsweredIsWithdrawn(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		time.Sleep(2 * minInterval) // The check after the node's start is over.
+		// The client shakes hands once, and has paused the torrent before it reads the answer. So it sends no stop.
+		var isPaused atomic.Bool
+		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return !isPaused.Swap(true) }
+		tracker.room.disowns = func(context.Context, netip.AddrPort, string) bool { return isPaused.Load() }
+		get(tracker, started, "User-Agent", "qBittorrent/4.5.2")
+		if len(tracker.leases.ByKey(lease.Tracker)) != 1 {
+			t.Fatal("the torrent is not published")
+		}
+		time.Sleep(2 * time.Minute)
+		knownbug.Shows(t, "BT4-first-announce", len(tracker.leases.ByKey(lease.Tracker)) == 1,
+			"the paused torrent is still published after two minutes")
 	})
 }

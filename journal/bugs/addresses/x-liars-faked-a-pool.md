@@ -1,6 +1,6 @@
 # A fifth of the members chose a home's address by faking a pool
 
-**Found by** a model that tested [the fix for pools](ad2-pool-keeps-dead-address.md) on real nodes: `b-address/liars-fake-a-pool`. That fix caused it.
+**Found by** a model that tested [the fix for pools](ad2-pool-keeps-dead-address.md) on real nodes: `liars-fake-a-pool`. That fix caused it.
 
 **How it showed.** Of 15 members, 3 named other addresses in a home's /24, and 8 were off. Eight homes were renumbered, and six then published an address that a liar had named, in two runs of two.
 None did at 46615e54, without the liars, or in two runs with the fix.

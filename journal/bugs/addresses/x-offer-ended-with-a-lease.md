@@ -1,6 +1,6 @@
 # Without DHCP, a client's stop withdrew the user's offer too
 
-**Found by** a model that tested [the fix for unknown addresses](ad1-unknown-address-withdraws.md) on real nodes: `b-address/stop-without-dhcp-ends-offer`.
+**Found by** a model that tested [the fix for unknown addresses](ad1-unknown-address-withdraws.md) on real nodes: `stop-without-dhcp-ends-offer`.
 
 **How it showed.** A key had the user's offer at `0.0.0.0` and a client's lease. The client stopped while the machine had only IPv6, and the machine was then switched off. Readers got a settled 404, in two runs of two.
 

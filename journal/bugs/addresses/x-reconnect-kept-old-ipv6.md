@@ -1,6 +1,6 @@
 # A machine whose link had been down kept its old IPv6 address
 
-**Found by** a model that tested [the fix for new prefixes](ad2-old-ipv6-address-stands.md) on real nodes: `b-address/reconnect-keeps-old-ipv6`.
+**Found by** a model that tested [the fix for new prefixes](ad2-old-ipv6-address-stands.md) on real nodes: `reconnect-keeps-old-ipv6`.
 
 **How it showed.** A machine had no addresses for 8 s, and came back with new ones while 7 of 10 members with IPv6 were off. After 150 s readers still got both dead addresses, in two runs of two. A change in one step took 6 s.
 

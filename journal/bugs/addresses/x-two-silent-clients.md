@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** a model that tested [the ageing of proofs](ad4-proof-never-aged.md) on real nodes: `b-address/two-clients-shut-a-member`. That fix caused it.
+**Found by** a model that tested [the ageing of proofs](ad4-proof-never-aged.md) on real nodes: `two-clients-shut-a-member`. That fix caused it.
 
 **How it showed.** The eighth member had a forwarded port that a stranger had proved, and was restarted. Two clients that sent it nothing joined, which made them a fifth of the nodes. It stepped down after about 70 s, in two runs of two,
 and a PUT gave 503. It kept serving at 46615e54, and when the clients could reach it.

@@ -1,6 +1,6 @@
 # On a slow line, a withdrawal for lack of an address was sent without end
 
-**Found by** a model that tested the fixes for addresses. It first showed as a slow test, and then on real nodes: `b-address/withdrawal-without-address-floods`.
+**Found by** a model that tested the fixes for addresses. It first showed as a slow test, and then on real nodes: `withdrawal-without-address-floods`.
 
 **How it showed.** The user moved an offer to another port while the machine had no IPv4 address, so the old one was withdrawn. With a round trip of 400 ms, the node then sent 105 to 110 datagrams a second, and not 2.
 It did so at 46615e54 too, and not with 150 ms.

@@ -1,6 +1,6 @@
 # BT4: a torrent that was removed while its node restarted stayed published
 
-**Found by** a model that tested real clients, with `programs/stop-during-restart-is-lost`. The row's other two scripts, about a pause during the first announce and about rtorrent, already passed on protocol 4.
+**Found by** a model that tested real clients, with `programs/stop-during-restart-is-lost`. The row's script about rtorrent already passed on protocol 4, and [a pause during the first announce](bt4-paused-during-first-announce.md) is still open.
 
 **How it showed.** A torrent was removed from qBittorrent during the three seconds of a restart. Other members found it there for the rest of its 40 minutes.
 

@@ -1,6 +1,6 @@
 # A client that was withheld for its home's IPv6 address was published
 
-**Found by** a model that tested the fixes for addresses, on real nodes with Transmission: `b-address/half-covered-is-published --off`.
+**Found by** a model that tested the fixes for addresses, on real nodes with Transmission: `half-covered-is-published --off`.
 
 **How it showed.** A client was confirmed in a VPN that carries only IPv4, and was withheld as `half-covered` once the home had IPv6. The members with IPv6 then paused for 15 s. Readers found the torrent meanwhile,
 under a key that led to the home's IPv6 address before and after. It showed in three runs of three, one of them at 46615e54, and not without the pause.
