@@ -3,6 +3,27 @@
 Every package that uses real time, sockets or other programs was run again and again under `-race`, side by side, on 32 cores
 with a load average of 100 to 240. This page has the cause of each failure. [Another](test-changes/repeated-runs.md) has the tests that changed.
 
+## The counts
+
+Each package ran at least 20 times in all: 7 or 8 times before the fixes below, and 12 or 13 times at 80dde9b9, which has them. The table has the runs that failed.
+The second batch had a load average of about 70 for most packages, and up to 220 for the first four rows and the browser's tests. None of these runs had an idle machine.
+
+| Package | Before | At 80dde9b9 |
+|---|---|---|
+| The root package | 2 of 8 | 0 of 12 |
+| `cmd/lanternway` | 3 of 8 | 2 of 12 |
+| `cmd/lanternway-lab` | 6 of 8 | 0 of 12 |
+| `interop` | 2 of 8 | 0 of 12 |
+| The other 28 | 0 of 206 | 0 of 363 |
+
+The two failures at 80dde9b9 were `TestKillAndRestart`, as below, and `TestScripts/wait`. The other packages are `devnet`, `driver`, `fetch`, `folder`, `gateway/api`, `gateway/door`, `gateway/egress`, `gateway/follow`, `gateway/ipfs`, `gateway/lease`, `gateway/public`, `gateway/refusal`, `gateway/torrent`, `gateway/tracker`, `gateway/visitors`, `gateway/web`, `host/alarm`, `host/child`, `host/portmap`, `host/routes`, `host/store`, `host/udp`, `share`, `via`, `lab/audit`, `lab/fleet/firewall`, `lab/powercut`, `libp2prouter`.
+
+## `TestScripts/wait`
+
+**This was not traced.** Its devnet of eight nodes was not ready after two minutes, once, at a load average of 190. The test does not keep the nodes' logs.
+The same devnet then started 496 times without that, outside the test and without the race detector: 334 times on the busy machine, and 162 times with 40 at once on two cores.
+Those had a network namespace each, where the copies of the test had shared their ports.
+
 ## `TestKillAndRestart`
 
 The product was at fault in two ways, and the test also needs cores. Lookups timed out as `holders_catching_up` after 12 of 20 members were back. Printing each reader's

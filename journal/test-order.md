@@ -20,5 +20,7 @@ That member is now one of eight, so it has signed, and the sleep is gone. What t
 In that order a run took 29 minutes on an idle machine, and 34 beside other work. For its first 18 minutes most cores were idle, since the simulations waited for tests that mostly wait themselves.
 
 Now everything is compiled and linted first. Then the root package and the commands run alone, since they start hundreds of real nodes and each took 330 to 500 s of processor time in under two minutes.
-They are also the only ones that [failed on starved cores](repeated-runs.md). The other real-time tests then get three eighths of the cores, with the two longest packages first, and the simulations run beside them on the rest.
+They also had most of [the failures on starved cores](repeated-runs.md). The other real-time tests then get three eighths of the cores, with the two longest packages first, and the simulations run beside them on the rest.
 A machine with under 24 cores keeps the earlier order. No test was dropped or changed for this.
+
+A run then took 24 minutes, beside other work. The 32-bit pass is still the last to end.
