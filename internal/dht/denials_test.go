@@ -160,16 +160,12 @@ func TestACountFromBeforeAPartitionDoesNotVouchForALot(t *testing.T) {
 	owner := w.nodes[1]
 	owner.expect(content(0))
 	w.part(members, cutOff, liars)
-	finder := owner.publisher.Finder
-	began := finder.Env.Now()
-	if !finder.Census.Count(began).MaySave(members) {
-		t.Fatal("no count stands")
-	}
 	for range 5 {
-		if !finder.Outnumbered(0.42, began, began) {
-			t.Fatal("a side of 42% may save a lot")
+		var outcomes []bool
+		owner.publisher.Finder.CallRoll(func(passed bool) { outcomes = append(outcomes, passed) })
+		if w.run(5 * time.Second); !slices.Equal(outcomes, []bool{false}) {
+			t.Fatalf("on a side of 42%%, a lot's roll call gave %v", outcomes)
 		}
-		w.run(time.Second)
 	}
 }
 

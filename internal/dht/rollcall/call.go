@@ -1,0 +1,105 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+)
+
+// Lifetime is how long a round is kept for callers who can do with an old one.
+const Lifetime = 10 * time.Second
+
+// A caller waits for a round that began no sooner than since.
+type caller struct {
+	bar   Bar
+	since time.Time
+	done  func(passed bool)
+}
+
+// Call tells done whether so many members answer pings that were sent since the given time as clears the bar. It never
+// calls back before it has returned, or after stop. It waits until the Roll is Ready.
+//
+// Callers share rounds of pings. A round that has failed serves all callers for a while, since it is always safe to fail.
+func (r *Roll) Call(bar Bar, since time.Time, done func(passed bool)) (stop func()) {
+	c := &caller{bar, since, done}
+	r.callers = append(r.callers, c)
+	r.env.Reset(&r.wake, 0)
+	return func() { r.drop(c) }
+}
+
+// Needless reports whether the network is so small that a bar is cleared without anyone's answer.
+func (r *Roll) Needless(bar Bar) bool {
+	all, sound := r.needs(bar)
+	return min(all, sound) < 0
+}
+
+func (r *Roll) drop(c *caller) {
+	r.callers = slices.DeleteFunc(r.callers, func(other *caller) bool { return other == c })
+}
+
+// advance tells the callers whose outcome is clear, and sends the pings that the others need.
+func (r *Roll) advance() {
+	if len(r.callers) == 0 {
+		return
+	}
+	if !r.Ready() {
+		r.env.Reset(&r.wake, r.ep.Gauge.Patience()/4)
+		return
+	}
+	r.follow()
+	r.tell()
+	var served []*caller
+	if d := r.latest; d != nil && d.ended.IsZero() {
+		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.since) })
+	}
+	switch {
+	case len(served) > 0:
+		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.bar) }))
+	case len(r.callers) > 0:
+		r.begin()
+	}
+}
+
+func (r *Roll) tell() {
+	for _, c := range slices.Clone(r.callers) {
+		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
+			r.drop(c)
+			c.done(passed)
+		}
+	}
+}
+
+func (r *Roll) outcome(c *caller) (passed, clear bool) {
+	all, sound := r.needs(c.bar)
+	d := r.latest
+	switch {
+	case r.Needless(c.bar):
+		return true, true
+	case d == nil:
+		return false, false
+	case d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations):
+		return true, !d.began.Before(c.since)
+	}
+	return false, !d.ended.IsZero() && r.env.Since(d.ended) < rpc.ReplyWait
+}
+
+// mayPass reports whether a larger panel could clear a bar that the latest round has not.
+func (r *Roll) mayPass(bar Bar) bool {
+	all, sound := r.needs(bar)
+	d := r.latest
+	return d.clears(d.heard, all, -deviations) || d.clears(d.sound, sound, -deviations)
+}
+
+// begin starts a round, once the last has had the time of an ordinary reply. That bounds the pings of a busy peer.
+func (r *Roll) begin() {
+	if d := r.latest; d != nil {
+		if left := r.ep.Gauge.Patience() - r.env.Since(d.began); left > 0 {
+			r.env.Reset(&r.wake, left)
+			return
+		}
+		d.asking.Close()
+	}
+	r.latest = r.newRound()
+	r.latest.goOn(true)
+}
