@@ -197,13 +197,17 @@ func (c *consignment) next() {
 
 // callRoll ends the consignment, after one call for all of its records that may count as saved.
 func (c *consignment) callRoll() {
-	for i := range c.tallies {
-		if w := c.write(i); !c.job.Over && !w.Withdrawal && w.Verdict() == nil {
-			c.s.Finder.CallRoll(c.end)
-			return
+	needed, prolongs := false, true
+	for i, item := range c.items {
+		if w := c.write(i); !w.Withdrawal && w.Verdict() == nil {
+			needed, prolongs = true, prolongs && item.Prolongs()
 		}
 	}
-	c.end(false)
+	if needed && !c.job.Over {
+		c.s.Finder.CallRoll(c.job, prolongs, c.end)
+	} else {
+		c.end(false)
+	}
 }
 
 // end tells each item how it has fared.

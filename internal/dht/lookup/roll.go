@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rollcall"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -31,13 +32,14 @@ const (
 )
 
 // CallRoll is for a writer that has its receipts. It tells done whether so many members answer from now on that no
-// reader beyond a partition will deny the record.
-func (f Finder) CallRoll(done func(passed bool)) {
-	if f.Roll == nil {
+// reader beyond a partition will deny the record. One that only prolongs saved records is spared that, unless its
+// list is short of the roll.
+func (f Finder) CallRoll(job *rpc.Job, prolongs bool, done func(passed bool)) {
+	if f.Roll == nil || (prolongs && !f.Roll.Short()) {
 		done(true)
 		return
 	}
-	f.Roll.Call(rollcall.ToSave, f.Env.Now(), done)
+	f.Roll.Call(job.Purpose, rollcall.ToSave, f.Env.Now(), done)
 }
 
 // mayBeSplit reports whether the silent may be the other side of a partition, and have saved records there.
@@ -71,8 +73,9 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	l.leaveRoll = l.Roll.Call(rollcall.ToDeny, l.began, func(enough bool) {
-		if l.stage = failed; enough {
+	l.leaveRoll = l.Roll.Call(l.job.Purpose, rollcall.ToDeny, l.began, func(enough bool) {
+		l.stage = failed
+		if enough {
 			l.stage = recalling
 			l.recallSilent()
 		}
@@ -153,7 +156,8 @@ func (e *evidence) ownSample() (heard, asked float64) {
 	fair := func(p *Peer) bool { return !e.inside(p) && (p.namers > 1 || drawn(p)) }
 	// A dense replica set has more silent members as well as more who answer.
 	heard = min(there, seats)
-	if known := countIDs(e.members, func(p *Peer) bool { return e.inside(p) && (p.isThere() || p.listed) }); e.roll.possible {
+	if e.roll.possible {
+		known := countIDs(e.members, func(p *Peer) bool { return e.inside(p) && (p.isThere() || p.listed) })
 		heard = seats * there / max(float64(known), seats)
 	}
 	heard += float64(countIDs(e.trail.steps, func(p *Peer) bool { return fair(p) && p.isThere() }))

@@ -244,7 +244,8 @@ func (m *Members) draw(dice *rand.Rand, r *Roster, within keyspace.Range) (e Ent
 		if _, usable := m.Contact(other); !usable || other.Position == m.env.Self.Position {
 			continue
 		}
-		if seen++; dice.IntN(seen) == 0 {
+		seen++
+		if dice.IntN(seen) == 0 {
 			e = other
 		}
 		if seen == choices {
@@ -262,7 +263,8 @@ func (m *Members) DrawAny() (Entry, bool) { return m.DrawAnyBy(m.env.Rand) }
 // DrawAnyBy is DrawAny with the caller's own dice.
 func (m *Members) DrawAnyBy(dice *rand.Rand) (Entry, bool) {
 	zone, column := m.flooded(&m.Zone), m.flooded(&m.Column)
-	if m.Column.Len() > 1 && (dice.IntN(2) == 0 || zone) && (!column || zone && m.sizedByColumn) {
+	columnWillDo := m.Column.Len() > 1 && (!column || (zone && m.sizedByColumn))
+	if columnWillDo && (dice.IntN(2) == 0 || zone) {
 		return m.drawBy(dice, &m.Column.Roster)
 	}
 	return m.drawBy(dice, &m.Zone.Roster)

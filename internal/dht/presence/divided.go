@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/record"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file tells whether the network may be divided, so that a peer whom its witnesses deny may be running on the
@@ -21,7 +22,8 @@ func undivided(n float64) float64 { return min((1-dividedShare)*n, n-record.Quor
 func (k *check) callRoll() {
 	denies := func(l *lead) bool { return l.roll != nil && k.mostDeny(l.roll.witnesses) }
 	if k.leaveRoll == nil && slices.ContainsFunc(k.leads, denies) {
-		k.leaveRoll = k.Roll.Call(undivided, k.env.Now().Add(-rollcall.Lifetime), func(passed bool) {
+		since := k.env.Now().Add(-rollcall.Lifetime)
+		k.leaveRoll = k.Roll.Call(wire.ForLookup, undivided, since, func(passed bool) {
 			k.undivided = passed
 			k.review()
 		})

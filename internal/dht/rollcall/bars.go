@@ -10,8 +10,8 @@ import (
 // A Bar returns the number that those who answer must exceed, on a roll of n members.
 type Bar func(n float64) float64
 
-// ToSave is the writer's. Any two sets that clear it have an honest member in common, so it also allows the roll to fall.
-// No smaller side can save anyway than one with a quorum of signers.
+// ToSave is the writer's. Any two sets that clear it have an honest member in common, so it also lets the roll fall.
+// It takes a quorum of signers in any case, so a small network's readers need not allow for fewer.
 func ToSave(n float64) float64 { return max((n+liarsAmong(n))/2, record.Quorum-1) }
 
 // ToDeny is the reader's. With ToSave it adds up to all members and the liars again, who answer on both sides. One of

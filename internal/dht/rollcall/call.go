@@ -1,10 +1,12 @@
 package rollcall
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Lifetime is how long a round is kept for callers who can do with an old one.
@@ -12,17 +14,18 @@ const Lifetime = 10 * time.Second
 
 // A caller waits for a round that began no sooner than since.
 type caller struct {
-	bar   Bar
-	since time.Time
-	done  func(passed bool)
+	purpose wire.Purpose
+	bar     Bar
+	since   time.Time
+	done    func(passed bool)
 }
 
 // Call tells done whether so many members answer pings that were sent since the given time as clears the bar. It never
 // calls back before it has returned, or after stop. It waits until the Roll is Ready.
 //
-// Callers share rounds of pings. A round that has failed serves all callers for a while, since it is always safe to fail.
-func (r *Roll) Call(bar Bar, since time.Time, done func(passed bool)) (stop func()) {
-	c := &caller{bar, since, done}
+// Callers share rounds of pings. One that has failed serves all callers for a while, since it is always safe to fail.
+func (r *Roll) Call(purpose wire.Purpose, bar Bar, since time.Time, done func(passed bool)) (stop func()) {
+	c := &caller{purpose, bar, since, done}
 	r.callers = append(r.callers, c)
 	r.env.Reset(&r.wake, 0)
 	return func() { r.drop(c) }
@@ -50,7 +53,7 @@ func (r *Roll) advance() {
 	r.follow()
 	r.tell()
 	var served []*caller
-	if d := r.latest; d != nil && d.ended.IsZero() {
+	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
 		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.since) })
 	}
 	switch {
@@ -59,6 +62,18 @@ func (r *Roll) advance() {
 	case len(r.callers) > 0:
 		r.begin()
 	}
+}
+
+// outranks reports whether a user waits, and d is for background work, which may be stuck in the queue.
+func (r *Roll) outranks(d *round) bool { return d.purpose.Background() && !r.purpose().Background() }
+
+// purpose returns that of the most urgent caller.
+func (r *Roll) purpose() wire.Purpose {
+	least := wire.Purpose(math.MaxUint8)
+	for _, c := range r.callers {
+		least = min(least, c.purpose)
+	}
+	return least
 }
 
 func (r *Roll) tell() {

@@ -75,7 +75,7 @@ func New(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Roll {
 func (r *Roll) Ready() bool { return r.members.Knows(r.env.Self.Position) }
 
 // Pong returns the peer's answer to a roll call.
-func (r *Roll) Pong() *wire.Pong { return &wire.Pong{Forgot: r.Forgot(), Short: r.short()} }
+func (r *Roll) Pong() *wire.Pong { return &wire.Pong{Forgot: r.Forgot(), Short: r.Short()} }
 
 // Assume gives the peer the roll that it would have some time after joining. It is for simulations.
 func (r *Roll) Assume() {
@@ -96,15 +96,16 @@ func (r *Roll) Tick() {
 		return
 	}
 	r.follow()
-	if !r.short() {
+	r.waited += rpc.Tick
+	if !r.Short() {
 		r.waited = 0
-	} else if r.waited += rpc.Tick; r.waited > r.env.Rules.MaxLifetime {
+	} else if r.waited > r.env.Rules.MaxLifetime {
 		r.lower() // All that the missing had saved by the time they were missed has expired.
 	}
-	unsettled := r.kept == 0 || r.short()
+	unsettled := r.kept == 0 || r.Short()
 	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
 		r.reviewed = r.env.Now()
-		r.Call(ToSave, r.env.Now(), func(passed bool) {
+		r.Call(wire.ForTable, ToSave, r.env.Now(), func(passed bool) {
 			if passed {
 				r.lower()
 			}
@@ -158,10 +159,10 @@ func (r *Roll) remembered() float64 {
 	return r.Told()
 }
 
-// short reports whether the list lacks members of the roll, who may be beyond a partition.
-func (r *Roll) short() bool { return r.members.Size() < (1-drift)*max(r.remembered(), r.seen) }
+// Short reports whether the list lacks members of the roll, who may be beyond a partition.
+func (r *Roll) Short() bool { return r.members.Size() < (1-drift)*max(r.remembered(), r.seen) }
 
-// needs returns the two ways to pass a bar: that over all of the members answer, or over sound of them who are not short.
+// needs returns the two ways to pass a bar: that more members answer than all, or more than sound who are not Short.
 //
 // The second is for a newcomer, and for a peer that was away while the network shrank. It takes the others' word that
 // nobody is missing from the list that it has now. They must be more than the liars on the roll that it remembers.

@@ -46,7 +46,7 @@ func (s *scene) answer(n int, pong wire.Pong) {
 
 func (s *scene) passes(bar Bar) (passed bool) {
 	over := false
-	s.Call(bar, s.Now(), func(p bool) { passed, over = p, true })
+	s.Call(wire.ForLookup, bar, s.Now(), func(p bool) { passed, over = p, true })
 	s.Until(time.Minute, func() bool { return over })
 	s.Advance(rpc.ReplyWait)
 	return passed
@@ -97,7 +97,7 @@ func TestALargeNetworkIsCalledThroughAPanel(t *testing.T) {
 
 func TestOnlyPingsFromAfterACallCountForIt(t *testing.T) {
 	s := newScene(40)
-	s.Call(ToSave, s.Now(), func(bool) {})
+	s.Call(wire.ForLookup, ToSave, s.Now(), func(bool) {})
 	s.Advance(rpctest.RoundTrip * 3 / 4) // The replies are on their way.
 	if s.answer(20, wire.Pong{}); s.passes(ToSave) {
 		t.Error("half of the members save")
@@ -107,7 +107,7 @@ func TestOnlyPingsFromAfterACallCountForIt(t *testing.T) {
 func TestSimultaneousCallsShareTheirPings(t *testing.T) {
 	s, passed := newScene(40), 0
 	for range 100 {
-		s.Call(ToDeny, s.Now(), func(p bool) {
+		s.Call(wire.ForLookup, ToDeny, s.Now(), func(p bool) {
 			if p {
 				passed++
 			}

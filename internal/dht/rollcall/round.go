@@ -22,8 +22,9 @@ const (
 
 // A round is one calling of the roll, in waves of pings.
 type round struct {
-	r      *Roll
-	asking *rpc.Fanout
+	r       *Roll
+	purpose wire.Purpose
+	asking  *rpc.Fanout
 	// began is when the first wave went out, and ended when the last had had its time.
 	began, ended time.Time
 	waves        int
@@ -53,8 +54,8 @@ type member struct {
 }
 
 func (r *Roll) newRound() *round {
-	d := &round{r: r, began: r.env.Now(), size: r.members.Size()}
-	d.asking = r.ep.Fanout(&rpc.Job{Purpose: wire.ForLookup}, r.advance)
+	d := &round{r: r, purpose: r.purpose(), began: r.env.Now(), size: r.members.Size()}
+	d.asking = r.ep.Fanout(&rpc.Job{Purpose: d.purpose}, r.advance)
 	return d
 }
 
@@ -79,7 +80,8 @@ func (d *round) goOn(hopeful bool) {
 	lossy := float64(d.gained) > lossyShare*float64(d.retried)
 	retries := d.waves < leastWaves || d.grown || lossy
 	if d.waves < mostWaves && (grows || retries) {
-		if d.grown = grows; grows {
+		d.grown = grows
+		if grows {
 			d.grow(max(4*d.seats, firstPanel))
 		}
 		d.ping()
@@ -107,7 +109,8 @@ func (d *round) grow(seats int) {
 		return p
 	}
 	crowded := float64(m.Zone.Len()) > d.size*5/4
-	if d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !crowded; d.everyone {
+	d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !crowded
+	if d.everyone {
 		for e := range m.Zone.In(keyspace.All) {
 			if c, usable := m.Contact(e); usable || e.Position == d.r.env.Self.Position {
 				call(c).seats = 1
@@ -144,7 +147,8 @@ func (d *round) ping() {
 	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)
 	for _, p := range d.called {
 		again := p.asked
-		switch p.asked = true; {
+		p.asked = true
+		switch {
 		case p.replied:
 			continue
 		case p.Position == d.r.env.Self.Position:
