@@ -204,7 +204,7 @@ func (c *consignment) callRoll() {
 		}
 	}
 	if needed && !c.job.Over {
-		c.s.Finder.CallRoll(c.job, prolongs, c.end)
+		c.s.Finder.CallRoll(c.job, prolongs, 0, c.end)
 	} else {
 		c.end(false)
 	}

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rollcall"
@@ -33,13 +34,15 @@ const (
 
 // CallRoll is for a writer that has its receipts. It tells done whether so many members answer from now on that no
 // reader beyond a partition will deny the record. One that only prolongs saved records is spared that, unless its
-// list is short of the roll.
-func (f Finder) CallRoll(job *rpc.Job, prolongs bool, done func(passed bool)) {
+// list is short of the roll. roundTrip is how long its signers have taken, if that is known.
+func (f Finder) CallRoll(job *rpc.Job, prolongs bool, roundTrip time.Duration, done func(passed bool)) {
 	if f.Roll == nil || (prolongs && !f.Roll.Short()) {
 		done(true)
 		return
 	}
-	f.Roll.Call(job.Purpose, rollcall.ToSave, f.Env.Now(), done)
+	now := f.Env.Now()
+	call := rollcall.Call{Purpose: job.Purpose, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
+	f.Roll.Call(call, done)
 }
 
 // mayBeSplit reports whether the silent may be the other side of a partition, and have saved records there.
@@ -73,7 +76,8 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	l.leaveRoll = l.Roll.Call(l.job.Purpose, rollcall.ToDeny, l.began, func(enough bool) {
+	call := rollcall.Call{Purpose: l.job.Purpose, Bar: rollcall.ToDeny, Since: l.began}
+	l.leaveRoll = l.Roll.Call(call, func(enough bool) {
 		l.stage = failed
 		if enough {
 			l.stage = recalling

@@ -22,8 +22,8 @@ func undivided(n float64) float64 { return min((1-dividedShare)*n, n-record.Quor
 func (k *check) callRoll() {
 	denies := func(l *lead) bool { return l.roll != nil && k.mostDeny(l.roll.witnesses) }
 	if k.leaveRoll == nil && slices.ContainsFunc(k.leads, denies) {
-		since := k.env.Now().Add(-rollcall.Lifetime)
-		k.leaveRoll = k.Roll.Call(wire.ForLookup, undivided, since, func(passed bool) {
+		call := rollcall.Call{Purpose: wire.ForLookup, Bar: undivided, Since: k.env.Now().Add(-rollcall.Lifetime)}
+		k.leaveRoll = k.Roll.Call(call, func(passed bool) {
 			k.undivided = passed
 			k.review()
 		})

@@ -12,20 +12,26 @@ import (
 // Lifetime is how long a round is kept for callers who can do with an old one.
 const Lifetime = 10 * time.Second
 
-// A caller waits for a round that began no sooner than since.
-type caller struct {
-	purpose wire.Purpose
-	bar     Bar
-	since   time.Time
-	done    func(passed bool)
+// A Call asks whether so many members answer as clears a bar.
+type Call struct {
+	Purpose wire.Purpose
+	Bar     Bar
+	// Only pings that were sent Since then count.
+	Since time.Time
+	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
+	Until time.Time
 }
 
-// Call tells done whether so many members answer pings that were sent since the given time as clears the bar. It never
-// calls back before it has returned, or after stop. It waits until the Roll is Ready.
+type caller struct {
+	Call
+	done func(passed bool)
+}
+
+// Call tells done the outcome. It never calls back before it has returned, or after stop. It waits until r is Ready.
 //
 // Callers share rounds of pings. One that has failed serves all callers for a while, since it is always safe to fail.
-func (r *Roll) Call(purpose wire.Purpose, bar Bar, since time.Time, done func(passed bool)) (stop func()) {
-	c := &caller{purpose, bar, since, done}
+func (r *Roll) Call(call Call, done func(passed bool)) (stop func()) {
+	c := &caller{call, done}
 	r.callers = append(r.callers, c)
 	r.env.Reset(&r.wake, 0)
 	return func() { r.drop(c) }
@@ -54,14 +60,26 @@ func (r *Roll) advance() {
 	r.tell()
 	var served []*caller
 	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
-		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.since) })
+		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.Since) })
 	}
 	switch {
 	case len(served) > 0:
-		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.bar) }))
+		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.Bar) }))
+	case r.held() > 0:
+		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
 	case len(r.callers) > 0:
 		r.begin()
 	}
+}
+
+// held returns for how long a caller still awaits late replies to the latest round.
+func (r *Roll) held() (left time.Duration) {
+	for _, c := range r.callers {
+		if d := r.latest; d != nil && !d.ended.IsZero() && !d.began.Before(c.Since) {
+			left = max(left, c.Until.Sub(r.env.Now()))
+		}
+	}
+	return left
 }
 
 // outranks reports whether a user waits, and d is for background work, which may be stuck in the queue.
@@ -71,7 +89,7 @@ func (r *Roll) outranks(d *round) bool { return d.purpose.Background() && !r.pur
 func (r *Roll) purpose() wire.Purpose {
 	least := wire.Purpose(math.MaxUint8)
 	for _, c := range r.callers {
-		least = min(least, c.purpose)
+		least = min(least, c.Purpose)
 	}
 	return least
 }
@@ -86,17 +104,20 @@ func (r *Roll) tell() {
 }
 
 func (r *Roll) outcome(c *caller) (passed, clear bool) {
-	all, sound := r.needs(c.bar)
+	all, sound := r.needs(c.Bar)
 	d := r.latest
 	switch {
-	case r.Needless(c.bar):
+	case r.Needless(c.Bar):
 		return true, true
 	case d == nil:
 		return false, false
 	case d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations):
-		return true, !d.began.Before(c.since)
+		return true, !d.began.Before(c.Since)
 	}
-	return false, !d.ended.IsZero() && r.env.Since(d.ended) < rpc.ReplyWait
+	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
+		return false, false
+	}
+	return false, r.env.Since(d.ended) < rpc.ReplyWait || !d.began.Before(c.Since) || r.held() > 0
 }
 
 // mayPass reports whether a larger panel could clear a bar that the latest round has not.
