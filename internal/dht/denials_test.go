@@ -46,7 +46,7 @@ func (w *world) ownerFarFrom(cutOff int) *node {
 // A withdrawal comes onto a reader's page only if someone lists an earlier version, as the liar does.
 func TestAWithdrawnPointerThatIsSetAgainBeyondAPartitionIsNotDenied(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 24, 1
+	const members, cutOff, liars = 50, 31, 1
 	for _, age := range []time.Duration{0, time.Minute} {
 		w := newPublicWorld(t, members, nil)
 		owner := w.ownerFarFrom(cutOff)
@@ -69,7 +69,7 @@ func TestAWithdrawnPointerThatIsSetAgainBeyondAPartitionIsNotDenied(t *testing.T
 
 func TestAKeyWhoseProvidersHaveAllEndedIsNotDeniedAsAPartitionBegins(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	w.nodes[1].save(provide(0))
@@ -86,7 +86,7 @@ func TestAKeyWhoseProvidersHaveAllEndedIsNotDeniedAsAPartitionBegins(t *testing.
 // Most pages list the version before the withdrawal, so the lookup is one of a key with records until its end.
 func TestLiarsWhoReplayAWithdrawnRecordSpareNoReaderItsCensus(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 70, 33, 14
+	const members, cutOff, liars = 70, 43, 14
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	owner := w.nodes[0]
@@ -104,7 +104,7 @@ func TestLiarsWhoReplayAWithdrawnRecordSpareNoReaderItsCensus(t *testing.T) {
 
 func TestASpotCheckDoesNotDenyAKeyWhoseOnlyRecordHasExpired(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	reader, q := w.nodes[cutOff], Query{Key: content(0), MaySpotCheck: true}
