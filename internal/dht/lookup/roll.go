@@ -27,7 +27,8 @@ const (
 	uncalled stage = iota
 	calling
 	failed
-	// recalling means that the call has passed, and the silent holders are being asked again.
+	// counted means that the call has passed, and recalling that the silent holders are being asked again.
+	counted
 	recalling
 	passed
 )
@@ -41,7 +42,7 @@ func (f Finder) CallRoll(job *rpc.Job, prolongs bool, roundTrip time.Duration, d
 		return
 	}
 	now := f.Env.Now()
-	call := rollcall.Call{Purpose: job.Purpose, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
+	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
 	f.Roll.Call(call, done)
 }
 
@@ -76,27 +77,35 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	call := rollcall.Call{Purpose: l.job.Purpose, Bar: rollcall.ToDeny, Since: l.began}
+	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Since: l.began}
 	l.leaveRoll = l.Roll.Call(call, func(enough bool) {
 		l.stage = failed
 		if enough {
-			l.stage = recalling
-			l.recallSilent()
+			l.stage = counted
 		}
 		l.advance()
 	})
 }
 
-// recallSilent asks each of them, even one that lookups usually take turns at.
-func (l *Lookup) recallSilent() {
-	if l.Roll.Needless(rollcall.ToDeny) {
-		return
-	}
-	for _, p := range l.Members() {
-		if !p.Replied() && p.Outcome == Waiting {
-			l.asker.askAgain(p, l.timeout(nil))
+// recallSilent is called whenever all requests have had their time. Once the roll call has passed, it asks each silent
+// holder again, even one that lookups usually take turns at. It reports whether there is anyone to wait for.
+func (l *Lookup) recallSilent() (waits bool) {
+	if l.stage == counted && !l.Roll.Needless(rollcall.ToDeny) {
+		for _, p := range l.Members() {
+			if !p.Replied() && p.Outcome == Waiting {
+				l.asker.askAgain(p, l.timeout(nil))
+			}
 		}
+		l.stage = recalling
 	}
+	if l.stage < counted {
+		return false
+	}
+	waits = l.waiting()
+	if !waits {
+		l.stage = passed
+	}
+	return waits
 }
 
 // The rest is for a light client, which goes by its own requests. That is the open bug no-list.

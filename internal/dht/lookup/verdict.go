@@ -317,7 +317,7 @@ func (e *evidence) lead() lead {
 		return noLead
 	case e.round == minRounds && e.struck():
 		return setStruck
-	case !relayed && 2*e.count(func(p *Peer) bool { return p.Replica && p.outgrown }) > e.count(isReplica):
+	case !relayed && e.mostLackedRoom():
 		return setOutgrown
 	case !e.hollow():
 		return noLead
@@ -327,6 +327,11 @@ func (e *evidence) lead() lead {
 		return survivorSlow
 	}
 	return noLead
+}
+
+// mostLackedRoom reports whether most replicas may have had to decline a record.
+func (e *evidence) mostLackedRoom() bool {
+	return 2*e.count(func(p *Peer) bool { return p.Replica && p.outgrown }) > e.count(isReplica)
 }
 
 // hollow reports whether so few of the replica set have answered that they may all be Sybils. The quorum is then made

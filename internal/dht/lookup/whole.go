@@ -29,6 +29,8 @@ func (e *evidence) whyPartial() (why Reason, lasting bool) {
 		return HoldersSilent, false // A cache is unsure if its own lookup was partial, and never catches up.
 	case !e.vouched(), e.count((*Peer).vouches) < e.view.Witnesses:
 		return HoldersCatchingUp, false
+	case e.mostLackedRoom() && countIDs(e.members, e.members.silent) >= record.Quorum:
+		return HoldersSilent, false // They answer a writer's roll call, and the silent may be all who signed.
 	case e.sourceUnheard():
 		return e.whySourceIsNeeded(), false
 	case e.crossing.unheard() || e.biasedMinority() || !e.seatsFilled():

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/dht/rollcall"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // This file tells whether the network may be divided, so that a peer whom its witnesses deny may be running on the
@@ -22,7 +22,7 @@ func undivided(n float64) float64 { return min((1-dividedShare)*n, n-record.Quor
 func (k *check) callRoll() {
 	denies := func(l *lead) bool { return l.roll != nil && k.mostDeny(l.roll.witnesses) }
 	if k.leaveRoll == nil && slices.ContainsFunc(k.leads, denies) {
-		call := rollcall.Call{Purpose: wire.ForLookup, Bar: undivided, Since: k.env.Now().Add(-rollcall.Lifetime)}
+		call := rollcall.Call{Job: new(rpc.Job), Bar: undivided, Since: k.env.Now().Add(-rollcall.Lifetime)}
 		k.leaveRoll = k.Roll.Call(call, func(passed bool) {
 			k.undivided = passed
 			k.review()

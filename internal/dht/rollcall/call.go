@@ -1,12 +1,11 @@
 package rollcall
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // Lifetime is how long a round is kept for callers who can do with an old one.
@@ -14,8 +13,9 @@ const Lifetime = 10 * time.Second
 
 // A Call asks whether so many members answer as clears a bar.
 type Call struct {
-	Purpose wire.Purpose
-	Bar     Bar
+	// Job gives the pings their priority, and is charged with them, if it is the most urgent when a round begins.
+	Job *rpc.Job
+	Bar Bar
 	// Only pings that were sent Since then count.
 	Since time.Time
 	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
@@ -83,15 +83,13 @@ func (r *Roll) held() (left time.Duration) {
 }
 
 // outranks reports whether a user waits, and d is for background work, which may be stuck in the queue.
-func (r *Roll) outranks(d *round) bool { return d.purpose.Background() && !r.purpose().Background() }
+func (r *Roll) outranks(d *round) bool {
+	return len(r.callers) > 0 && d.purpose.Background() && !r.urgent().Purpose.Background()
+}
 
-// purpose returns that of the most urgent caller.
-func (r *Roll) purpose() wire.Purpose {
-	least := wire.Purpose(math.MaxUint8)
-	for _, c := range r.callers {
-		least = min(least, c.Purpose)
-	}
-	return least
+// urgent returns the job of the most urgent caller.
+func (r *Roll) urgent() *rpc.Job {
+	return slices.MinFunc(r.callers, func(a, b *caller) int { return cmp.Compare(a.Job.Purpose, b.Job.Purpose) }).Job
 }
 
 func (r *Roll) tell() {
@@ -127,14 +125,10 @@ func (r *Roll) mayPass(bar Bar) bool {
 	return d.clears(d.heard, all, -deviations) || d.clears(d.sound, sound, -deviations)
 }
 
-// begin starts a round, once the last has had the time of an ordinary reply. That bounds the pings of a busy peer.
+// begin starts a round. That is only when the last has served its callers, which bounds the pings of a busy peer.
 func (r *Roll) begin() {
-	if d := r.latest; d != nil {
-		if left := r.ep.Gauge.Patience() - r.env.Since(d.began); left > 0 {
-			r.env.Reset(&r.wake, left)
-			return
-		}
-		d.asking.Close()
+	if r.latest != nil {
+		r.latest.asking.Close()
 	}
 	r.latest = r.newRound()
 	r.latest.goOn(true)

@@ -105,7 +105,7 @@ func (r *Roll) Tick() {
 	unsettled := r.kept == 0 || r.Short()
 	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
 		r.reviewed = r.env.Now()
-		r.Call(Call{Purpose: wire.ForTable, Bar: ToSave, Since: r.env.Now()}, func(passed bool) {
+		r.Call(Call{Job: r.ep.TableJob(), Bar: ToSave, Since: r.env.Now()}, func(passed bool) {
 			if passed {
 				r.lower()
 			}

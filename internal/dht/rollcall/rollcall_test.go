@@ -46,7 +46,7 @@ func (s *scene) answer(n int, pong wire.Pong) {
 
 func (s *scene) passes(bar Bar) (passed bool) {
 	over := false
-	s.Call(Call{Bar: bar, Since: s.Now()}, func(p bool) { passed, over = p, true })
+	s.Call(Call{Job: new(rpc.Job), Bar: bar, Since: s.Now()}, func(p bool) { passed, over = p, true })
 	s.Until(time.Minute, func() bool { return over })
 	s.Advance(rpc.ReplyWait)
 	return passed
@@ -97,7 +97,7 @@ func TestALargeNetworkIsCalledThroughAPanel(t *testing.T) {
 
 func TestOnlyPingsFromAfterACallCountForIt(t *testing.T) {
 	s := newScene(40)
-	s.Call(Call{Bar: ToSave, Since: s.Now()}, func(bool) {})
+	s.Call(Call{Job: new(rpc.Job), Bar: ToSave, Since: s.Now()}, func(bool) {})
 	s.Advance(rpctest.RoundTrip * 3 / 4) // The replies are on their way.
 	if s.answer(20, wire.Pong{}); s.passes(ToSave) {
 		t.Error("half of the members save")
@@ -107,7 +107,7 @@ func TestOnlyPingsFromAfterACallCountForIt(t *testing.T) {
 func TestSimultaneousCallsShareTheirPings(t *testing.T) {
 	s, passed := newScene(40), 0
 	for range 100 {
-		s.Call(Call{Bar: ToDeny, Since: s.Now()}, func(p bool) {
+		s.Call(Call{Job: new(rpc.Job), Bar: ToDeny, Since: s.Now()}, func(p bool) {
 			if p {
 				passed++
 			}
@@ -124,7 +124,7 @@ func TestACallerWhoKnowsThatMembersAreSlowWaitsForThem(t *testing.T) {
 	for _, node := range s.members {
 		node.Lag = 10 * time.Second
 	}
-	s.Call(Call{Bar: ToSave, Since: s.Now(), Until: s.Now().Add(15 * time.Second)}, func(p bool) { passed = p })
+	s.Call(Call{Job: new(rpc.Job), Bar: ToSave, Since: s.Now(), Until: s.Now().Add(15 * time.Second)}, func(p bool) { passed = p })
 	if s.passes(ToDeny) {
 		t.Error("another caller has waited too")
 	}

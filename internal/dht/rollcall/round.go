@@ -54,8 +54,9 @@ type member struct {
 }
 
 func (r *Roll) newRound() *round {
-	d := &round{r: r, purpose: r.purpose(), began: r.env.Now(), size: r.members.Size()}
-	d.asking = r.ep.Fanout(&rpc.Job{Purpose: d.purpose}, r.advance)
+	job := r.urgent()
+	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
+	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: job.Charge}, r.advance)
 	return d
 }
 
