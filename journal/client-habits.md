@@ -16,8 +16,8 @@ the question was how to make it speak.
 | The connection is closed | After 16 s |
 | **Failure, with an interval of 1 s** | Found again after about 17 s |
 
-The last was chosen, since it shows the user a reason. A paused torrent would show the failure as a tracker that does not work, so the node first shakes hands
-with the client, and fails the stop only if the torrent is running. A resume between that handshake and the answer is still missed.
+The last was chosen, since it shows the user a reason. A paused torrent shows the failure as a tracker that does not work. To spare it that, the node at first shook hands
+with the client, and failed the stop only if the torrent was running. That [lost resumed torrents](bugs/leases/bt1-resume-during-a-stop.md) in three ways, so every stop of libtorrent's now fails.
 
 ## rtorrent and a seeder who comes later
 
@@ -33,7 +33,7 @@ given the minute for the first 75 s. A download that has been given any peer kee
 A missing or empty `left` was read as 0. Now only a number that is 0, or the event `completed`, makes a seed, and the last `left` counts, since a stranger's URL comes first.
 
 aria2 says `left=0` until it has a magnet link's metadata, and nothing else in the announce differs from a fresh seed's. Its extension handshake does: it has no `metadata_size`. So the node
-asks an aria2 that claims to seed and has moved no bytes. In the test both kinds were found within 1.5 s. If the handshake fails, the node believes the announce.
+asks an aria2 that claims to seed and has moved no bytes. In the test both kinds were found within 1.5 s. A slow one is [asked again](bugs/leases/slow-aria2-called-a-seed.md). If the handshake fails, the node believes the announce.
 
 ## Names in Kubo's addresses
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -37,6 +38,8 @@ type nodeOptions struct {
 	bootstrap    []string
 	gateway      gatewayOptions
 	tracker      publicTracker
+	// tentative undoes what has been made for a node that has yet to start.
+	tentative []func()
 }
 
 func nodeCommand() *cobra.Command {
@@ -68,7 +71,7 @@ over it. A node that is given --data reads one only if it is given --config too.
 				if len(args) > 0 {
 					o.network = strings.Join(args, " ")
 				}
-				return o.run(ctx, slog.New(slog.NewTextHandler(log, nil)))
+				return o.run(ctx, slog.New(slog.NewTextHandler(&impatientLog{to: log}, nil)))
 			})
 		},
 	}
@@ -113,6 +116,13 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 			return hintedError{err, networkHint}
 		}
 	}
+	defer func() {
+		if err != nil {
+			for _, undo := range slices.Backward(o.tentative) {
+				undo()
+			}
+		}
+	}()
 	server, err := o.listen(log)
 	if err != nil {
 		return err
@@ -131,7 +141,11 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return server.Meanwhile(client)
 	}
 	if o.receiptsFile != "" {
-		receipts, err := openReceiptLog(o.receiptsFile, log)
+		var receipts *receiptLog
+		err := o.prepare(o.receiptsFile, func() (err error) {
+			receipts, err = openReceiptLog(o.receiptsFile, log)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -146,6 +160,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 		return err
 	}
+	o.tentative = nil
 	slim(ctx, node, o.tracker.address != "")
 	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
 	if err != nil {
@@ -163,7 +178,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	o.tracker.serve(ctx, node, leases, log)
 	torrents := tracker.New(node, leases, rule)
 	router := ipfs.New(node, leases, rule)
-	defer refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)()
+	saveRefusals := refusal.Keep(filepath.Join(o.config.Dir, refusal.FileName), torrents.Refusals, router.Refusals)
 	if err := router.RememberKuboIn(filepath.Join(o.config.Dir, ipfs.KuboFileName)); err != nil {
 		log.Warn(`Kubo gets no introductions until you run "lanternway attach kubo" again`, "error", err)
 	}
@@ -182,6 +197,7 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 
 	<-ctx.Done()
 	defer log.Info("stopped")
+	saveRefusals() // The node must still have its folder.
 	lists.Close()
 	rule.Close() // A node that has stopped has no addresses, which would look like a change.
 	return node.Close()
@@ -219,10 +235,21 @@ func doors(
 	return mux
 }
 
+// prepare calls open, which makes the file at path if it is missing. A start that is refused removes that again.
+func (o *nodeOptions) prepare(path string, open func() error) error {
+	undo, err := files.Tentatively(path, open)
+	o.tentative = append(o.tentative, undo)
+	return err
+}
+
 func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
 	var token string
 	if o.tokenFile != "" {
-		if token, err = files.Token(o.tokenFile); err != nil {
+		err = o.prepare(o.tokenFile, func() (err error) {
+			token, err = files.Token(o.tokenFile)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}

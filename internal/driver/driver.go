@@ -146,6 +146,7 @@ func Start(cfg Config) (_ *Driver, err error) {
 		Bootstrap: d.bootstrap.literal, Founders: cfg.Founders, Members: cfg.Members, Counted: cfg.Counted,
 		Inviter: cfg.Inviter, Local: d.local(d.machine), UploadCap: cfg.UploadCap, Out: &d.out,
 		Newborn: cfg.Newborn, Light: cfg.Light, OnSaved: cfg.OnSaved, SharesLink: d.throughRouter(cfg.SharesLink),
+		Unused: cfg.Identity.Unused,
 	}
 	core.Shard, core.Release, core.Named = cfg.isShard, version.String(), d.bootstrap.namedKeys()
 	if _, ok := cfg.Disk.(vault); ok {
@@ -190,7 +191,7 @@ func (d *Driver) SetUploadCap(limit int) {
 // Inspect calls read, which must be quick and cause no output, with the core.
 func (d *Driver) Inspect(read func(p *dht.Peer, now time.Time)) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlockOrDie()
 	read(d.core, d.Now())
 }
 
@@ -277,7 +278,7 @@ func (d *Driver) wake() {
 // step is the only way in to the core. It reports false once that has stopped.
 func (d *Driver) step(input func(now time.Time)) bool {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlockOrDie()
 	if d.stopped {
 		return false
 	}

@@ -329,7 +329,7 @@ func (e *evidence) lead() lead {
 	return noLead
 }
 
-// mostLackedRoom reports whether most replicas may have had to decline a record.
+// mostLackedRoom reports whether most replicas may have had to decline a record, so that only its signers have it.
 func (e *evidence) mostLackedRoom() bool {
 	return 2*e.count(func(p *Peer) bool { return p.Replica && p.outgrown }) > e.count(isReplica)
 }

@@ -182,13 +182,32 @@ func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	}
 	most, same := of(12, "R", 8, "."), func(*evidence) {}
 	late := func(e *evidence) { e.members[0].RoundTrip, e.members[1].RoundTrip = 2*LateAnswer, 2*LateAnswer }
+	warned := func(e *evidence) { e.polls.strained = true }
+	behind := func(e *evidence) { e.polls.strained, e.polls.behind = true, true }
 	expectVerdicts(t, map[string]verdictCase{
 		"most are back":                   {back(most, at(failed)), incomplete, NetworkSplit},
 		"placed IDs are most of the size": {back(of(11, "R", 20, "."), same), open, HoldersSilent},
 		"half are back":                   {back(of(10, "R", 10, "."), same), open, HoldersSilent},
 		"only half are in time":           {back(most, late), open, HoldersSilent},
-		"the reader is strained":          {back(most, func(e *evidence) { e.polls.strained = true }), open, Overloaded},
+		"the reader is behind":            {back(most, behind), open, Overloaded},
+		"half are back, and have warned":  {back(of(10, "R", 10, "."), warned), open, Overloaded},
+		"most are back, and have warned":  {back(most, warned), incomplete, NetworkSplit},
 		"its list is young":               {back(most, func(e *evidence) { e.ofAge = false }), open, HoldersSilent},
+	})
+}
+
+func TestFullHoldersDenyNothingWhileAllItsSignersMayBeUnheard(t *testing.T) {
+	t.Parallel()
+	full := func(e *evidence) {
+		for _, p := range e.members {
+			p.outgrown = p.Replica
+		}
+	}
+	eight, seven := of(16, "r", 8, "."), of(17, "r", 7, ".")
+	expectVerdicts(t, map[string]verdictCase{
+		"eight are unheard": {story{members: eight, retried: true, adjust: full}, incomplete, HoldersSilent},
+		"seven are unheard": {story{members: seven, retried: true, adjust: full}, whole, NoReason},
+		"the rest had room": {story{members: eight, retried: true}, whole, NoReason},
 	})
 }
 

@@ -29,8 +29,6 @@ func (e *evidence) whyPartial() (why Reason, lasting bool) {
 		return HoldersSilent, false // A cache is unsure if its own lookup was partial, and never catches up.
 	case !e.vouched(), e.count((*Peer).vouches) < e.view.Witnesses:
 		return HoldersCatchingUp, false
-	case e.mostLackedRoom() && countIDs(e.members, e.members.silent) >= record.Quorum:
-		return HoldersSilent, false // They answer a writer's roll call, and the silent may be all who signed.
 	case e.sourceUnheard():
 		return e.whySourceIsNeeded(), false
 	case e.crossing.unheard() || e.biasedMinority() || !e.seatsFilled():
@@ -54,6 +52,8 @@ func (e *evidence) seatsFilled() bool {
 	switch {
 	case told >= max(seats, believed):
 		return filled > 0
+	case seats-told >= record.Quorum && e.mostLackedRoom():
+		return false // The unheard could be all the signers of a record that repair has brought to nobody else.
 	case e.size < record.Quorum:
 		return filled > threat.SybilShare*seats // They are no sample, so chance adds no Sybils.
 	}

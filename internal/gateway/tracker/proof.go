@@ -145,7 +145,7 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	return refusal.ErrNotHeld
 }
 
-// isDisowned reports whether a's client says outright that it lacks the torrent, as only libtorrent can.
+// isDisowned reports whether a's client says outright that it does not run the torrent, as only libtorrent can.
 func (r *room) isDisowned(ctx context.Context, a announce, isLibtorrent bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, proofTime)
 	defer cancel()
@@ -213,7 +213,7 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 			has = r.hasInClear(soon, a.at, a.hash)
 			m.hasShakenInClear.CompareAndSwap(false, has)
 		}
-		mayRefuseTCP := try == 0 || m.hasShakenByUTP.Load()
+		mayRefuseTCP := try < handshakeTries || m.hasShakenByUTP.Load()
 		if !has && mayRefuseTCP && !slices.Contains(withoutUTP, a.program) {
 			has = r.hasByUTP(soon, a.at, a.hash)
 			m.hasShakenByUTP.CompareAndSwap(false, has)
