@@ -175,7 +175,7 @@ func justStarted(e *evidence) {
 func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	t.Parallel()
 	back := func(members string, adjust func(*evidence)) story {
-		return story{members: members, size: 20, polls: 1, retried: true, adjust: func(e *evidence) {
+		return story{members: members, size: 20, polls: 1, retried: true, outnumbered: true, adjust: func(e *evidence) {
 			justStarted(e)
 			adjust(e)
 		}}
@@ -185,7 +185,7 @@ func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	warned := func(e *evidence) { e.polls.strained = true }
 	behind := func(e *evidence) { e.polls.strained, e.polls.behind = true, true }
 	expectVerdicts(t, map[string]verdictCase{
-		"most are back":                   {back(most, at(failed)), incomplete, NetworkSplit},
+		"most are back":                   {back(most, same), incomplete, NetworkSplit},
 		"placed IDs are most of the size": {back(of(11, "R", 20, "."), same), open, HoldersSilent},
 		"half are back":                   {back(of(10, "R", 10, "."), same), open, HoldersSilent},
 		"only half are in time":           {back(most, late), open, HoldersSilent},

@@ -114,7 +114,8 @@ func TestSimultaneousCallsShareTheirPings(t *testing.T) {
 		})
 		s.Advance(time.Millisecond)
 	}
-	if s.Advance(time.Second); passed != 100 || s.pings > 2*40 {
+	// They came over two and a half round trips. Each of those has a round, and the last callers need one more.
+	if s.Advance(time.Second); passed != 100 || s.pings > 4*40 {
 		t.Errorf("%d calls passed, with %d pings", passed, s.pings)
 	}
 }
