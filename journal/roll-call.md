@@ -1,7 +1,7 @@
 # The roll call
 
 **This work is on the branch `rollcall`, and is not in the product yet.** Its heart is built, and [the next steps](#next-steps) say how to land it.
-It follows [sides.md](sides.md) and [denials.md](denials.md). Every figure is simulated, and "census" is the rule of 46615e54. Nothing has run on real processes.
+It follows [sides.md](sides.md) and [denials.md](denials.md). Every figure is simulated and from before the branch's last merge of main, and "census" is the rule of 46615e54. Nothing has run on real processes.
 
 ## The problem
 
@@ -68,12 +68,18 @@ These are the median waits in ms for **a publish / an absent key / a saved key**
 | 200, 50% off | 1,025 / 1,535 / 612, 5,255 B | none / 1,500 / 1,500, 8,433 B | 1,354 / 1,500 / 1,500, 6,555 B | |
 | 12, calm | 470 / 347 / 344, 4,620 B | 645 / 700 / 700, 7,269 B | The same | 635 / 774 / 344, 5,295 B |
 | 12, 30% off | 455 / 296 / 292, 5,377 B | 725 / 600 / 600, 8,728 B | The same | |
+| 1,500, calm, for a minute | 481 / 606 / 307, 638 B | 937 / 763 / 774, 893 B | | |
+| 1,500, silent liars | 710 / 761 / 311, 892 B | 1,695 / 1,529 / 1,608, 1,851 B | | |
+
+Among 1,500 all publishes were saved, and all but 1 and 2 of about 95 absent keys settled. In each run a newcomer waited 8 s for its list, and beside silent liars one panel fell short.
+With 35% cut off, the larger side is within the panel's margin of the bar. Only 13% of all publishes were then saved, where the census saved 76% and gave 10 false denials.
 
 These are false denials, with no excuse. Liars answer on both sides.
 
 | Partition | Census | **Equal** | Low |
 |---|---|---|---|
-| `quorums/denials.py`, seed 8101 | 881 | 0 | |
+| `quorums/denials.py`, seed 8101 | 881 | 0, in the first build | |
+| On the fresh seeds 550123 to 550125 | | 0 | |
 | 50 minutes, 30% of 60 cut off | 1,693 | 0 | 0, and no absent key settles on either side |
 | 50 minutes, 40% of 60, without churn or blocked pairs | 2,769 | 0 | The same |
 | 50 minutes, 30% of 12, two seeds | 973 | 0 | 0 |
@@ -82,7 +88,7 @@ These are false denials, with no excuse. Liars answer on both sides.
 The price is that nothing is saved with half of the members off, or 30% beside silent liars.
 
 **Every whole page takes a roll call,** and that doubles the wait and the bytes of an ordinary lookup of providers. A pointer or an address with a live record takes none.
-`sampled-pages.patch` calls the roll for a page with records only if the lookup's own requests show a fall. That costs a quarter more bytes than the census, and keeps the bug first-seconds for such pages.
+`sampled-pages.patch` calls the roll for a page with records only if the lookup's own requests show a fall. Among 200 calm members that costs a quarter more bytes than the census, and it keeps the bug first-seconds for such pages.
 
 ## What failed
 
@@ -92,10 +98,85 @@ The price is that nothing is saved with half of the members off, or 30% beside s
 | A roll call for every renewal | Renewals waited for it on a slow network, and records lapsed in `TestNoRenewedRecordLapsesWhileItsHoldersAnswerLate`. Sending its pings as background work made that 60 times worse. A renewal of a saved version now calls the roll only if the list is short |
 | Asking the silent holders again as soon as the call has passed | It saves up to 170 ms, but repeats requests that are still on their way. Together with a pause of 300 ms between rounds, it halved the rate of a list of lookups. Both are gone |
 | Giving up on every call after three waves of pings | Members who answer after 5 to 20 s signed, and were then missed. A writer now waits half as long again as its median signer took. A lot does not yet |
-| Deleting the rule that 8 missing members may have saved | Full members answer a writer's call without taking its record. With 12 of 20 full and the 8 signers off, the key was denied. A reader now doubts a replica set that mostly lacks room while 8 are silent |
+| Deleting the rule that 8 missing members may have saved | Full members answer a writer's call without taking its record. With 12 of 20 full and the 8 signers off, the key was denied. `seatsFilled` now doubts a replica set that mostly lacks room while 8 are unheard |
 | A roll of names, in place of a number (not built) | With 30% of churn an hour, a peer that was off for two hours could not pass |
 | Counting a newcomer only once it has passed a call (not built) | A network that doubles at once could admit nobody |
 
+## Expected failures
+
+| Bug | On the branch |
+|---|---|
+| joined-side, Q8 | Cured. Their tests are ordinary ones now, and otherwise unchanged |
+| first-seconds, unseen-fall, spared-holders | Cured. Their tests saved on the smaller side, so more members are now cut off with the writer. Four of the five still show their bug with the census. `TestAPartitionOfOver64MembersThatBeginsDuringAnOutageCausesNoDenial` does not, and is weaker than it was |
+| no-list | Open for light clients. Newcomers and overloaded members now deny nothing without a roll call |
+| newcomers-club, newcomer-witness, late-holder, unknown-successor | Still shown, before the last merge. I did not trace why the first two pass a roll call |
+
+Someone else must check the changed tests. They are in `firstseconds_test.go`, `lastcall_test.go`, `newsplit_test.go`, `listless_test.go`, `denials_test.go` and `lookup/verdict_test.go`.
+The mutants `writer-skips-roll` and `reader-skips-roll` are caught.
+
+## Tests that fail on the branch
+
+All of `internal/dht` ran once, in 18 minutes on three cores, before the last few fixes. After the last merge I ran those that had failed, the new ones and 493 quick ones, and the packages below it. **57 of its tests fail.**
+`lab/soak` ran once before that merge. The root package, `cmd`, the driver, the gateways, `lab/sim`, `interop`, the linter and the other mutants have not run. Expect more of the first two kinds below there.
+
+| Test | Whose fault | Why |
+|---|---|---|
+| Soak seed 166b | Probably the code's | A storm of lookups at 4.4 times the calm rate, with no violation. I suspect that failing calls, of three waves each, are repeated after 3 s. The seed has also failed after unrelated changes |
+| `TestAClubsRecordsSettleThoughEightMembersHaveLeftForGood` | The code's | `forget` does not lower the roll |
+| `TestADoubtAboutMembersWhoNeverComeBackEndsWithTheLongestLifetime` | Probably the code's | The roll's wait begins only when the missing lapse, and counts only running time. So it ends later than `max_lifetime` after they left |
+| `TestAShortUpdateOutlastsAnOfferThatItsOwnersBackupLacks` | The code's | Rule 5 goes by the repairer's `forgot`, which a copied folder sets too. Ten of 12 are on backups, so nobody counts |
+| `TestAClubWhoseFoldersHaveAllMovedSettlesOnceItsLeaverIsForgotten` | The code's, but not the roll call's | A record is settled that should be unconfirmed. 46615e54 does the same with `LANTERNWAY_TEST_SEED=3`. It was not traced |
+| `TestAGuestsPageIsNotCutShortByAChanceSampleOfTheDead` | The test's | Its set-up needs a page that a sample has cut short, and none is any more |
+| `TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone`, in two cases | The test's | A key that really is withdrawn is not found, with 12 of 20 heard. The saved key was not denied when I stopped its last signer too |
+| `TestAPeerThatReturnsToOnlySybilsFindsItsWayBackWithinAMinute` | The test's | It demands a false denial among eight Sybils, which is cured |
+| `TestAShiftThatHasSavedWhileTheRestWereOffForMinutesLooksLikeLeaversAfterAPowerCut`, `TestTheEveningsMembersDenyNothingThatTheNextMorningsHaveSaved`, `TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole`, `TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse` | The tests', by rule 4 | They expect "not found" or "offline" while most members are gone |
+| `TestPublishesAreSavedWhileHalfOfAnHonestNetworkIsOff`, `TestARestartedOwnerConfirmsALibraryThoughHalfOfTheMembersHaveLeft`, `TestNoSideOfAPartitionDeniesWhatTheOtherHasSaved` | The tests', by rule 1 | They demand "saved" from at most 60% of the members |
+
+The other 42 are the tests' fault by rule 1 too. Each stops at a `save` for which at most 60% of the roll are there. I logged the counts at each of those places. What the tests check after that has not run.
+
+| Where they stop | Tests |
+|---|---|
+| `accidents_test.go` | `TestASmallPartitionHealsHoweverLongItWas` |
+| `holder_lookalikes_test.go` | `TestAFifthOfLiarsBesideASmallerShiftLookLikeAFifthWhoStayedOn`, `TestAFifthWhoStayedOnLookLikeAFifthOfLiarsBesideALargerShift`, `TestAShiftOfSevenThatHasSavedWithOneNewcomerLooksLikeSevenWhoHaveLeft`, `TestEightWhoStayOffOneEveningLookLikeEightWhoHaveSavedInTheAfternoon`, `TestFourWhoHaveSavedWithFourLiarsWhoSayTheyWereOffLookLikeFourWhoHaveLeft`, `TestOneWhoHasSavedWithNewcomersWhileAllWereOffLooksLikeOneWhoHasLeft` |
+| `hours_test.go` | `TestAMemberWhoNeverMetTheEveningsMembersEndsNoDoubt`, `TestMembersWhoWereSuspendedDenyNothingThatTheOthersHaveSaved`, `TestNewcomersShareTheDoubtOfTheMorningsMembersUntilTheEveningsAreBack`, `TestOneMemberThatIsAlwaysOnSettlesTheRecordsOfAClub`, `TestTheMorningsMembersDenyNothingThatTheEveningsHaveSaved` |
+| `island_test.go` | `TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong`, `TestMembersWithTheRightTimeSoonOutvoteFewerWithStaleClocksThoughMostAreOff` |
+| `lastword_backups_test.go` | `TestARestartedSurvivorSavesOffersForOnceAmongEight` |
+| `lastword_leases_test.go` | `TestAProgramOnAnOldDiskDoesNotUndoWhatTheUserHasSaidSince` |
+| `light_test.go` | `TestALightClientBesideItsInviterOnTheSmallSideOfAPartitionDeniesNothing` |
+| `mass_return_test.go` | `TestEachOfEightWhoAreMissingAfterAPowerCutIsCounted` |
+| `outage_test.go` | `TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed`, `TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedEarlier`, `TestARestartDoesNotMakeAnOwnerGoByWhatAFastClockSignedJustAfterAStart`, `TestAWithdrawalAfterAFastClockStandsInHalfOfANetwork`, `TestAWithdrawalAfterAFastClockStandsOnABackup`, `TestAWordThatWasNumberedTooLowIsSignedAgainOnceTheHoldersAreBack` |
+| `shrinking_test.go` | `TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse` |
+| `sides_test.go` | `TestAThirdWhoHaveLeftLookLikeASideThatSavesUntilTheyLapse` |
+| `smallside_test.go` | `TestAReaderThatHasJustStartedDeniesNothingThatIsSavedBeyondAPartition`, `TestTheSmallSideOfASmallCommunitySavesOnlyWhatItsOwnerHoldsToo` |
+| `standing_test.go` | `TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep`, `TestSleepersWhoReturnWithEmptyDisksMakeNobodyDenyTheirKey` |
+| `survivors_test.go` | `TestTheOneHolderOfAnUpdateIsHeardThoughItHasFallenBehind`, `TestTheOneHolderOfAnUpdateIsHeardThoughItIsFarAway` |
+| `takeover_test.go` | `TestAKeyWhoseHoldersAreBeyondAPartitionIsNotCalledNotFound`, `TestAReaderGoesPastAHomeThatIsStillBeingHandedItsUpdates`, `TestNoOldVersionIsSettledWhileTheOnlyHolderOfTheUpdatesIsBusy`, `TestOneBusyMemberWhoPosesAsAHolderHidesNoRecord` |
+| `testimony_test.go` | `TestAFifthOfLiarsCannotMakeALargeClubDenyWhatItsEveningHasSaved`, `TestALiarThatIsTheOnlyBootstrapPeerOnIsNotTakenAtItsWord`, `TestFourWhoHaveSavedWithFourLiarsAreWaitedFor`, `TestMembersWhoAreForgottenOrHaveForgottenStillCountAmongTheSigners`, `TestOneLiarCannotMakeTheMorningsMembersDenyWhatTheEveningsHaveSaved` |
+| `watches_test.go` | `TestAWatchOutlivesAllOfItsHolders` |
+
+## What is not built
+
+- **Light clients** have no list, and go by their old sample. A panel from about eight homes would take some 600 packets, by arithmetic. Gateways, shards and readers of caches use the roll call, but have no test of it.
+- **"Settled" takes no roll call.** A reader on a small side still returns an old version as settled, and a withdrawal is called saved without one.
+- **A spot check** repeats a whole page for up to 10 s without a roll call, and a cache's page may be half a minute old.
+- **A renewal of a saved version** counts as saved on a small side until its list is short, which takes 12 minutes or more.
+- **Rule 5 ends when the repairer says** that the member has caught up. It does not ask for copies from a roll call's worth of members who kept their disks.
+- **Reuse of a recent roll call** was not tried. At one lookup a minute for each device it would hardly ever apply.
+
+These holes are from reasoning alone.
+
+- The roll is a number. Enough newcomers on a small side lift it over the bar, since only their own first calls are held to the others' word.
+- A member with an old, small roll that returns to the small side of a long partition passes by that roll. So does a side of members who missed a fall of the roll.
+- After a long partition a call can pass before the reader lists the far holders again. The runs of 50 minutes went on for nearly three more, and showed no denial.
+- Members of the other IP version are taken to answer as the rest do, and a bare "busy" counts even from a member that has lost its disk.
+
 ## Next steps
 
-The failing tests and the next steps are being listed.
+1. **Merge main, and decide about clubs with shifts.** Nine of 20 who are alone every evening no longer save, and about half of the failing tests are such stories. A signed notice of a clean stop could take a member off the roll safely, since it is then on no side. Without that, it is a cost to record.
+2. **Replace the 42 tests,** with one helper that accepts a findable record where the story needs only that. Where a test shows a limit of `docs/limits/`, the limit has probably gone: assert "not saved" and delete its row. Then the other tests that are at fault.
+3. **Mend the code's faults** in the table, with the storm first. A failed call could stand for longer while the polls show no recovery.
+4. **Run all the rest,** and then `promise-1k`, `as-deployed`, `third-return`, `library-1k`, `make zones` and a busy node. Waits and bytes have doubled, so expect missed bounds. If they cannot be met, land with `sampled-pages.patch` and leave first-seconds open.
+5. **Give the Pong a new protocol version** if protocol 4 has been released. Its two bytes have a new meaning, which each build would misread in the other's.
+6. **Take the excuse for partitions out of the checker** (`looksLikeLeaving` in `lab/check/denied.go`), and run fresh soak seeds and a partition on real processes.
+7. Build what is listed above, with "settled" and light clients first. Then see whether the roll can replace `membership/ebb.go`, `replication.savingStops`, `View.LeastToDeny` and `Write.MayAllLie`.
+8. Rewrite `docs/design/lookup.md`, `docs/limits/`, `docs/bugs.md` and the glossary, which still describe the census. Give a failed roll call an error of its own, in place of `ErrMayAllLie`.
