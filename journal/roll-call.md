@@ -116,7 +116,7 @@ The mutants `writer-skips-roll` and `reader-skips-roll` are caught.
 
 ## Tests that fail on the branch
 
-All of `internal/dht` ran once, in 18 minutes on three cores, before the last few fixes. After the last merge I ran those that had failed, the new ones and 493 quick ones, and the packages below it. **57 of its tests fail.**
+All of `internal/dht` ran once, in 18 minutes on three cores, before the last few fixes. After the last merge I ran those that had failed, the new ones and 493 quick ones, and the packages below it. **56 of its tests fail.**
 `lab/soak` ran once before that merge. The root package, `cmd`, the driver, the gateways, `lab/sim`, `interop`, the linter and the other mutants have not run. Expect more of the first two kinds below there.
 
 | Test | Whose fault | Why |
