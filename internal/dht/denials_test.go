@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -45,7 +46,7 @@ func (w *world) ownerFarFrom(cutOff int) *node {
 // A withdrawal comes onto a reader's page only if someone lists an earlier version, as the liar does.
 func TestAWithdrawnPointerThatIsSetAgainBeyondAPartitionIsNotDenied(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 24, 1
+	const members, cutOff, liars = 50, 31, 1
 	for _, age := range []time.Duration{0, time.Minute} {
 		w := newPublicWorld(t, members, nil)
 		owner := w.ownerFarFrom(cutOff)
@@ -68,7 +69,7 @@ func TestAWithdrawnPointerThatIsSetAgainBeyondAPartitionIsNotDenied(t *testing.T
 
 func TestAKeyWhoseProvidersHaveAllEndedIsNotDeniedAsAPartitionBegins(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	w.nodes[1].save(provide(0))
@@ -85,7 +86,7 @@ func TestAKeyWhoseProvidersHaveAllEndedIsNotDeniedAsAPartitionBegins(t *testing.
 // Most pages list the version before the withdrawal, so the lookup is one of a key with records until its end.
 func TestLiarsWhoReplayAWithdrawnRecordSpareNoReaderItsCensus(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 70, 33, 14
+	const members, cutOff, liars = 70, 43, 14
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	owner := w.nodes[0]
@@ -103,7 +104,7 @@ func TestLiarsWhoReplayAWithdrawnRecordSpareNoReaderItsCensus(t *testing.T) {
 
 func TestASpotCheckDoesNotDenyAKeyWhoseOnlyRecordHasExpired(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	reader, q := w.nodes[cutOff], Query{Key: content(0), MaySpotCheck: true}
@@ -160,16 +161,12 @@ func TestACountFromBeforeAPartitionDoesNotVouchForALot(t *testing.T) {
 	owner := w.nodes[1]
 	owner.expect(content(0))
 	w.part(members, cutOff, liars)
-	finder := owner.publisher.Finder
-	began := finder.Env.Now()
-	if !finder.Census.Count(began).MaySave(members) {
-		t.Fatal("no count stands")
-	}
 	for range 5 {
-		if !finder.Outnumbered(0.42, began, began) {
-			t.Fatal("a side of 42% may save a lot")
+		var outcomes []bool
+		owner.publisher.Finder.CallRoll(new(rpc.Job), false, 0, func(passed bool) { outcomes = append(outcomes, passed) })
+		if w.run(5 * time.Second); !slices.Equal(outcomes, []bool{false}) {
+			t.Fatalf("on a side of 42%%, a lot's roll call gave %v", outcomes)
 		}
-		w.run(time.Second)
 	}
 }
 

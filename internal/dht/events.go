@@ -46,7 +46,7 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 func (p *Peer) dispatch(q *rpc.Inquiry) {
 	switch m := q.Body.(type) {
 	case *wire.Ping:
-		q.Reply(p.ep.Gauge.Pong())
+		q.Reply(p.rollCall.Pong())
 	case *wire.Identify:
 		q.Reply(&wire.Identified{Release: p.release})
 	case *wire.Find:
@@ -358,7 +358,7 @@ func (p *Peer) startWatch() {
 			w.outage.review(p.env, p.ep.Gauge.ResponseRate(), p.publisher)
 		}
 		p.publisher.Review(p.table.AnsweringSize)
-		p.ep.Gauge.SetSize(p.roll.Size())
+		p.rollCall.Tick()
 		p.ep.Gauge.Tick()
 	}
 	p.env.Reset(&w.pulse, rpc.Tick)
@@ -427,6 +427,7 @@ func (p *Peer) setClock(now time.Time) {
 func (p *Peer) comeBack(away time.Duration) {
 	p.env.After(0, p.publisher.Resume)
 	p.witness.Away()
+	p.rollCall.Away()
 	p.recallClients(away)
 	if p.roll.Size() < record.Quorum {
 		p.ep.Gauge.Forgive() // All its polls have gone to the few who are back, and take long to replace.

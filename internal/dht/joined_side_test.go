@@ -7,11 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-// The readers list only seven of the eight signers, and take seven for too few to have saved a record.
+// The readers list only seven of the eight signers.
 func TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
@@ -22,5 +20,7 @@ func TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied(t *te
 	w.add().startWith(far[0].contact)
 	w.run(3 * time.Minute)
 	far[1].save(provide(0))
-	knownbug.Shows(t, "joined-side", errors.Is(near[1].find(content(0)).Err, ErrNotFound), "a saved key is not found")
+	if errors.Is(near[1].find(content(0)).Err, ErrNotFound) {
+		t.Error("a saved key is not found")
+	}
 }

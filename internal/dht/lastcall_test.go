@@ -6,11 +6,9 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-// These tests are about a partition that heals while a reader is at work. Its census then finds the network whole.
+// These tests are about a partition that heals while a reader is at work. Its roll call then finds the network whole.
 
 // denialsAsItHeals has each reader begin a lookup a little after the one before, ends the partition, and counts those
 // who deny the key. Its holders are a little slower than the other members.
@@ -35,7 +33,7 @@ func (w *world) denialsAsItHeals(readers []*node) (denials int) {
 
 func TestAPartitionOfOver64MembersThatHealsDuringALookupCausesNoDenial(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 80, 30, 16
+	const members, cutOff, liars = 80, 33, 16
 	w := newPublicWorld(t, members, nil)
 	w.part(members, cutOff, liars)
 	w.nodes[1].save(provide(0))
@@ -47,7 +45,7 @@ func TestAPartitionOfOver64MembersThatHealsDuringALookupCausesNoDenial(t *testin
 // Only three of the key's closest members are cut off, so the readers' own requests show no fall.
 func TestAPartitionThatHealsBeforeAReaderSeesAFallCausesNoDenial(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	for i := range 3 {
@@ -55,13 +53,15 @@ func TestAPartitionThatHealsBeforeAReaderSeesAFallCausesNoDenial(t *testing.T) {
 	}
 	w.part(members, cutOff, liars)
 	w.nodes[5].save(provide(0))
-	knownbug.Shows(t, "unseen-fall", w.denialsAsItHeals(w.nodes[cutOff:members-liars]) > 0, "a saved key is not found")
+	if w.denialsAsItHeals(w.nodes[cutOff:members-liars]) > 0 {
+		t.Error("a saved key is not found")
+	}
 }
 
 // The readers have asked those beyond the partition so often that they share their tries at them between lookups.
 func TestALongPartitionThatHealsDuringALookupCausesNoDenial(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 80, 30, 16
+	const members, cutOff, liars = 80, 33, 16
 	w := newPublicWorld(t, members, nil)
 	w.part(members, cutOff, liars)
 	w.nodes[1].save(provide(0))
@@ -74,5 +74,7 @@ func TestALongPartitionThatHealsDuringALookupCausesNoDenial(t *testing.T) {
 		w.run(3 * time.Second)
 	}
 	w.run(15 * time.Second)
-	knownbug.Shows(t, "spared-holders", w.denialsAsItHeals(readers) > 0, "a saved key is not found")
+	if w.denialsAsItHeals(readers) > 0 {
+		t.Error("a saved key is not found")
+	}
 }

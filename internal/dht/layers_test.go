@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"env", "ledger", "threat", "view"},
 	{"disk", "rpc"},
 	{"marks", "membership", "storage"},
-	{"census", "clocks", "routing"},
+	{"clocks", "rollcall", "routing"},
 	{"delegate", "lookup", "nat"},
 	{"light", "query", "quorum", "replication"},
 	{"cache", "consign", "presence"},

@@ -16,7 +16,7 @@ import (
 // stand far from it, so a reader's own requests show nothing. Nodes that are added later are on the other side, whose
 // honest members it also returns.
 func savedFarBeyond(t *testing.T) (w *world, near []*node) {
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w = newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	w.part(members, cutOff, liars)

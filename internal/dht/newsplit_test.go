@@ -14,7 +14,7 @@ import (
 // The readers' polls are from before the partition, and each key already has an owner whom both sides know.
 func TestAPageIsNotCalledWholeInTheFirstSecondsOfAPartition(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	readers, owner := w.nodes[cutOff:members-liars], w.nodes[1]
 	for i := range readers {
@@ -46,7 +46,7 @@ func TestAPageIsNotCalledWholeInTheFirstSecondsOfAPartition(t *testing.T) {
 // Here those who are cut off stand far from the key, so the reader's own requests show nothing either.
 func TestAKeyWhoseHoldersAreAllOnTheReadersSideIsNotDeniedAsAPartitionBegins(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 20, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.nodes = w.farthest(content(0))
 	w.part(members, cutOff, liars)
@@ -61,7 +61,7 @@ func TestAKeyWhoseHoldersAreAllOnTheReadersSideIsNotDeniedAsAPartitionBegins(t *
 // The reader's requests go out while the network is split, and some of the pings of its census once that has healed.
 func TestAPartitionThatHealsDuringALookupCausesNoDenial(t *testing.T) {
 	t.Parallel()
-	const members, cutOff, liars = 50, 16, 10
+	const members, cutOff, liars = 50, 21, 10
 	w := newPublicWorld(t, members, nil)
 	w.part(members, cutOff, liars)
 	w.nodes[1].save(provide(0))

@@ -36,21 +36,20 @@ var ErrNotAdopted = errors.New("a shard's answer will not do")
 func ShardPosition(parent keyspace.Point) keyspace.Point { return parent ^ 1<<32 }
 
 // ShardEntries returns what a shard of p starts from.
-func (p *Peer) ShardEntries() []Entry { return append(p.roll.book.Entries(), p.uptimeEntry()) }
+func (p *Peer) ShardEntries() []Entry {
+	return append(p.roll.book.Entries(), p.uptimeEntry(), p.rollCall.Entry())
+}
 
-// Experience is what a peer has learned over time that makes it slower to say that a key has nothing: how many members
-// usually answer, and who lies. A shard that began during a partition would take its own side for the usual.
+// Experience is what a peer has learned over time that makes it slower to say that a key has nothing: who lies.
 type Experience struct {
-	baseline rpc.Baseline
-	liars    func(keyspace.Point) bool
+	liars func(keyspace.Point) bool
 }
 
 // Experience returns the peer's, which any number of shards may share.
-func (p *Peer) Experience() Experience { return Experience{p.ep.Gauge.Baseline(), p.table.Liars()} }
+func (p *Peer) Experience() Experience { return Experience{p.table.Liars()} }
 
 // Inherit has a shard go by its parent's Experience. It must be called before the first search, and regularly after.
 func (p *Peer) Inherit(e Experience) {
-	p.ep.Gauge.SetBaseline(e.baseline)
 	p.table.Denounced = e.liars
 }
 
@@ -72,6 +71,7 @@ func newShard(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 	if err := p.roll.book.Restore(peers); err != nil {
 		return nil, err
 	}
+	p.rollCall.Restore(peers, p.roll.book.ReturnedWith())
 	p.roll.joiner.Join()
 	p.env.RunDue()
 	return p, nil

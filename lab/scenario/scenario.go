@@ -185,6 +185,7 @@ const (
 	Replay   = "replay"
 	Forge    = "forge"
 	Stall    = "stall"
+	Silent   = "silent"
 
 	// These are defined by their aim, and use whatever the protocol allows.
 	Bluff  = "bluff"  // keep a call open by claims that are never proved

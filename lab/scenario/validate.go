@@ -46,7 +46,7 @@ func (s *Scenario) validate() error {
 func (s *Scenario) validateAttack(table string, a Attack) error {
 	err := s.oneOf(table+"kind", a.Kind, Sybil, Eclipse, Spam)
 	for _, b := range a.Behave {
-		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall,
+		err = cmp.Or(err, s.oneOf(table+"behave", b, Misroute, Withhold, Replay, Forge, Stall, Silent,
 			Bluff, Decoy, Recant, Frame, Pad, Linger, Freeze, Feign, Drag, Lure, Lag, Island, Owe, Drip, Vouch, Lost, Starve))
 	}
 	if a.Tactic != "" {

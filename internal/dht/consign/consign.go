@@ -39,6 +39,8 @@ type Item interface {
 	Point() keyspace.Point
 	// IsNew reports whether the record needs a place reserved at its holders.
 	IsNew() bool
+	// Prolongs reports whether it only renews a version that is saved.
+	Prolongs() bool
 	// Consigned takes what has come of the record. FallShort is called instead if delegates cannot store it, since its
 	// home is unknown or crowded.
 	Consigned(*Tally, *quorum.Write)

@@ -35,8 +35,6 @@ type consignment struct {
 	s        *Sender
 	job      *rpc.Job
 	district *district
-	// asked is when the first round went out.
-	began, asked time.Time
 	// direct says that the owner is its own delegate.
 	direct bool
 
@@ -59,7 +57,7 @@ func (s *Sender) newConsignment(job *rpc.Job, d *district) *consignment {
 	}
 	direct := d.own && s.Table.Size() <= float64(limit)
 	return &consignment{
-		s: s, job: job, district: d, began: s.env.Now(), direct: direct, packer: wire.Packer{Room: wire.LotRoom},
+		s: s, job: job, district: d, direct: direct, packer: wire.Packer{Room: wire.LotRoom},
 	}
 }
 
@@ -89,8 +87,6 @@ func (c *consignment) write(i int) *quorum.Write {
 	}
 	there := s.Finder.Endpoint.Gauge.ResponseRate()
 	w.MayAllBeSybils = threat.MayAllBeSybils(w.Signers(), s.Finder.Directory.Size(), there)
-	signed := float64(w.Signers()) / float64(len(w.Replicas))
-	w.Outnumbered = w.Signers() >= record.Quorum && s.Finder.Outnumbered(signed, c.began, c.asked)
 	return w
 }
 
@@ -188,11 +184,8 @@ func (c *consignment) passesNeeded() (passes int) {
 func (c *consignment) next() {
 	targets, passes := c.unsigned(), c.passesNeeded()
 	if len(targets) == 0 || passes == 0 || c.job.Over {
-		c.s.Finder.CheckSide(c.leastSigned(), c.began, c.asked, c.end)
+		c.callRoll()
 		return
-	}
-	if c.rounds == 0 {
-		c.asked = c.s.env.Now()
 	}
 	c.rounds++
 	round := env.Countdown{Then: c.next}
@@ -202,24 +195,27 @@ func (c *consignment) next() {
 	round.Start()
 }
 
-// leastSigned returns the smallest share of its home that has signed for a record which may count as saved.
-func (c *consignment) leastSigned() float64 {
-	least := 1.0
-	for i := range c.tallies {
-		w := quorum.Write{Replicas: c.tallies[i].replicas(c.s.env.Self.Position)}
-		if w.Signers() >= record.Quorum && !c.records[i].Withdrawn() {
-			least = min(least, float64(w.Signers())/float64(len(w.Replicas)))
+// callRoll ends the consignment, after one call for all of its records that may count as saved.
+func (c *consignment) callRoll() {
+	needed, prolongs := false, true
+	for i, item := range c.items {
+		if w := c.write(i); !w.Withdrawal && w.Verdict() == nil {
+			needed, prolongs = true, prolongs && item.Prolongs()
 		}
 	}
-	return least
+	if needed && !c.job.Over {
+		c.s.Finder.CallRoll(c.job, prolongs, 0, c.end)
+	} else {
+		c.end(false)
+	}
 }
 
 // end tells each item how it has fared.
-func (c *consignment) end(outnumbered bool) {
+func (c *consignment) end(passed bool) {
 	c.s.Cross(c.job, c.records, func(beyond [][]quorum.Replica) {
 		for i, item := range c.items {
 			w := c.write(i)
-			w.Beyond, w.Outnumbered = beyond[i], w.Outnumbered || outnumbered
+			w.Beyond, w.Outnumbered = beyond[i], !passed
 			item.Consigned(&c.tallies[i], w)
 		}
 	})

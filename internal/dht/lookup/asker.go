@@ -150,9 +150,18 @@ func (a *asker) ask(p *Peer, wait time.Duration) {
 	}
 	p.overruled = p.advice.Hot()
 	a.note(a.Env.Now(), p)
-	if !a.mayAsk(p) {
-		return
+	if a.mayAsk(p) {
+		a.send(p, wait, again)
 	}
+}
+
+// askAgain is ask for a member that must not be spared.
+func (a *asker) askAgain(p *Peer, wait time.Duration) {
+	a.note(a.Env.Now(), p)
+	a.send(p, wait, true)
+}
+
+func (a *asker) send(p *Peer, wait time.Duration, again bool) {
 	question := a.plan.Question(p, again)
 	a.requests.Ask(p.Contact, question, wait, func(reply *wire.Packet, _ bool) {
 		// Anyone can send a bare "busy" from an address, so it shows the member alive only if the address is surely its.

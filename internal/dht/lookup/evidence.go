@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/census"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
@@ -42,35 +41,13 @@ type evidence struct {
 	// sparse says that a newcomer has found too few members for the network that it expects, and awaitsGuide that a
 	// bootstrap peer may yet show it more.
 	sparse, awaitsGuide bool
-	counted
+	roll                attendance
 	// empty says that most who have answered have nothing, or that the Plan expects nothing. whole is as in a Plan.
 	empty, whole bool
-	// called is when the silent were last asked.
-	called time.Time
 	// The keys are as in a Finder.
 	vouchers []identity.Key
 	// inRound says that the latest round has time left, and overdue that the lookup has none.
 	inRound, overdue bool
-}
-
-// counted says whether the peer can take a census, and has the one that stands for a lookup, if any.
-type counted struct {
-	countable bool
-	census    census.Count
-	// countedLately says that one has been taken within its lifetime, and has shown no split.
-	countedLately bool
-	// listIsDue says that the peer can take one as soon as it has its list.
-	listIsDue bool
-}
-
-// count stays as it was once l is over, since a later census knows nothing of its time.
-func (l *Lookup) count() counted {
-	if l.counted != nil {
-		return *l.counted
-	}
-	lately := !l.Census.Count(l.began.Add(-census.Lifetime)).MayBeSplit(l.Size())
-	listIsDue := l.Census != nil && l.View().Lists == view.Missing
-	return counted{l.Census.Possible(l.began), l.Census.Count(l.began), lately, listIsDue}
 }
 
 // A replicaSet is the members who were asked the question, and where they must stand to count.
@@ -91,7 +68,7 @@ func (l *Lookup) evidence() evidence {
 		shown: a.shown, sources: a.sources, crossing: a.crossing,
 		inRound: l.pause.Running(), overdue: !l.deadline.Running(),
 		view: l.View(), self: l.Env.Self.Position, sparse: d.sparse(), awaitsGuide: d.guidance.pending,
-		vouchers: l.Vouchers, counted: l.count(), whole: l.plan.Whole, called: l.called,
+		vouchers: l.Vouchers, roll: l.attendance(), whole: l.plan.Whole,
 	}
 	e.empty = l.plan.Empty || 2*count(e.members, func(p *Peer) bool { return p.hasPage }) < e.members.answered()
 	e.view.Trust, e.isCutOff = d.trust, l.cutOff || e.view.CutOff(l.began)
@@ -135,7 +112,6 @@ func (l *Lookup) sample() sample {
 			overloaded: ep.Overload() != rpc.None,
 		},
 	}
-	s.polls.usual = g.UsualRate()
 	s.polls.latest, s.polls.made = g.Latest()
 	return s
 }

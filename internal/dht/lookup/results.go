@@ -149,12 +149,6 @@ func (l *Lookup) ShareThere() float64 {
 	return e.shareThere()
 }
 
-// Outnumbered reports whether so few do that readers beyond a partition would deny a record that was saved here.
-func (l *Lookup) Outnumbered() bool {
-	e := l.evidence()
-	return e.outnumbered()
-}
-
 // OwnListStands reports whether enough members have given their lists, and all who answered were in the peer's own.
 func (l *Lookup) OwnListStands() bool {
 	d := &l.discovery

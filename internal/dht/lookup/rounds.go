@@ -109,7 +109,9 @@ func (l *Lookup) nextRound() {
 	}
 	d.completeSamples()
 	e := l.evidence()
-	l.anticipateCensus(&e)
+	if e.goal == Read && e.empty {
+		l.callRoll()
+	}
 	wanted := l.plan.Wider != nil && l.rings < routing.Rings && l.plan.Wider()
 	if e.needsRing() || wanted {
 		d.widen(e.majority)
@@ -158,7 +160,7 @@ func (l *Lookup) roundLength() time.Duration {
 	}
 	length := l.timeout(nil) * time.Duration(max(l.round, 1))
 	if age := l.Env.Since(l.began); l.plan.Goal.allowsForSlow(age) {
-		return min(length, slowWait-age) // A writer may still have to take a census before its deadline.
+		return min(length, slowWait-age) // A writer may still have to call the roll before its deadline.
 	}
 	return length
 }
@@ -250,7 +252,6 @@ func (l *Lookup) watchForList() {
 // askAgain asks those whose answers could tell us more. The rounds are for the sake of the silent. A member that has
 // caught up and shown all that it has can only have become a replica since, and that takes longer.
 func (l *Lookup) askAgain() {
-	l.called = l.Env.Now()
 	for _, p := range l.members {
 		p.Prompt = p.Replied()
 		worth := !l.discovery.canvassed || p.Replied() || p.Tries <= minRounds

@@ -43,7 +43,7 @@ type sample struct {
 
 // polls are the readings of a peer's rpc.Gauge and rpc.Endpoint, whose methods explain them.
 type polls struct {
-	response, alive, steady, latest, usual float64
+	response, alive, steady, latest        float64
 	made                                   int
 	usualSinceStart, someLate, someLateNow bool
 	warned, prompt, strained, overloaded   bool

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/census"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -42,20 +41,14 @@ const (
 	particularPeers
 	// pings may show that the silent are there after all. The lookup is settled, but seems to have met a partition.
 	pings
-	// headcount is a census, which may show that the peer's side is large enough. The lookup is settled too.
-	headcount
-	// lastCall is one more request to the silent, who may have come back in time for a census and too late for the lookup.
-	lastCall
+	// rollCall may show that the peer's side is large enough. The lookup is settled too.
+	rollCall
 )
 
 // judge is the one rule by which a lookup ends. It is the same for a quorum, a last survivor and a group of caches, and
 // at the deadline.
 func judge(e *evidence) (v Verdict) {
 	v.Unsettled, v.awaits = e.whyUnsettled()
-	mayBeOutnumbered := e.goal == Write && v.awaits == nothing && v.Settled()
-	if mayBeOutnumbered && e.outnumbered() && e.censusMayHelp(census.SavingShare) {
-		v.awaits = headcount
-	}
 	if !e.goal.reads() {
 		return v
 	}
@@ -67,11 +60,8 @@ func judge(e *evidence) (v Verdict) {
 	if v.Settled() && v.Partial == NetworkSplit && e.needsPings() {
 		v.awaits = pings
 	}
-	if v.Settled() && v.Partial == UnverifiedNetwork && e.awaitsList() {
-		v.awaits = particularPeers
-	}
-	if v.Settled() && v.awaits == nothing {
-		v.awaits = e.awaitedOfCensus()
+	if v.Settled() && v.awaits == nothing && e.awaitsRoll() {
+		v.awaits = rollCall
 	}
 	return v
 }

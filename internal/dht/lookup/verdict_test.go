@@ -1,14 +1,12 @@
 package lookup
 
 import (
-	"math"
 	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/census"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/threat"
@@ -37,17 +35,17 @@ type story struct {
 	members string
 	// size is the network's, if not 100,000.
 	size float64
-	// polls is the share of polls that are answered now, and usual that over hours. Both are 0.85 if left out.
-	polls, usual float64
+	// polls is the share of polls that are answered, if not 0.85.
+	polls float64
 	// retried says that all the rounds are over, and that the probes have answered as the polls do.
 	retried bool
-	// counted is the share of a census that has answered, if one is over.
-	counted float64
-	adjust  func(*evidence)
+	// outnumbered says that its roll call has failed. Otherwise that has passed.
+	outnumbered bool
+	adjust      func(*evidence)
 }
 
 func (s story) evidence() *evidence {
-	networkSize, rate, usual := orElse(s.size, size), orElse(s.polls, 0.85), orElse(s.usual, 0.85)
+	networkSize, rate := orElse(s.size, size), orElse(s.polls, 0.85)
 	ball := keyspace.Ball{Centre: point, Radius: keyspace.Radius(membership.HomeSize, networkSize)}
 	began := time.Unix(1e9, 0)
 	e := &evidence{
@@ -56,7 +54,7 @@ func (s story) evidence() *evidence {
 		sample: sample{
 			trail: new(trail), size: networkSize, ofAge: true, began: began, now: began.Add(patience),
 			polls: polls{
-				response: rate, alive: rate, steady: rate, latest: rate, usual: usual, made: rpc.Samples, prompt: rate >= threat.Plenty,
+				response: rate, alive: rate, steady: rate, latest: rate, made: rpc.Samples, prompt: rate >= threat.Plenty,
 			},
 		},
 	}
@@ -81,13 +79,9 @@ func (s story) evidence() *evidence {
 		}
 	}
 	e.trail.steps = append(e.trail.steps, e.members...)
-	e.countable = true
-	if s.counted > 0 {
-		asked := min(networkSize, census.Wave)
-		e.census = census.Count{
-			All:   census.Tally{Heard: int(math.Round(s.counted * asked)), Asked: int(asked)},
-			Usual: usual, Everyone: asked == networkSize, Over: true,
-		}
+	e.roll = attendance{possible: true, ready: true, stage: passed}
+	if s.outnumbered {
+		e.roll.stage = failed
 	}
 	if s.retried {
 		e.retry(rate)
@@ -181,7 +175,7 @@ func justStarted(e *evidence) {
 func TestMostOfASmallNetworkOutweighsThePolls(t *testing.T) {
 	t.Parallel()
 	back := func(members string, adjust func(*evidence)) story {
-		return story{members: members, size: 20, polls: 1, usual: 1, retried: true, adjust: func(e *evidence) {
+		return story{members: members, size: 20, polls: 1, retried: true, outnumbered: true, adjust: func(e *evidence) {
 			justStarted(e)
 			adjust(e)
 		}}
@@ -275,7 +269,7 @@ var pairs = map[string]verdictCase{
 
 	// B: those who answer are liars beside unheard holders, or the only survivors. One survivor must be enough.
 	"B, before the retries":      {story{members: of(1, "R", 23, ".")}, open, HoldersSilent},
-	"B, with one":                {story{members: of(1, "R", 23, "."), retried: true}, incomplete, NetworkSplit},
+	"B, with one":                {story{members: of(1, "R", 23, "."), retried: true}, incomplete, HoldersSilent},
 	"B, with ten":                {story{members: of(10, "r", 14, "."), retried: true}, incomplete, HoldersSilent},
 	"B, with eleven, the limit":  {story{members: of(11, "r", 13, "."), retried: true}, whole, NoReason},
 	"B, while others are silent": {story{members: of(5, "R", 19, "."), retried: true, adjust: stall}, open, HoldersSilent},
@@ -291,29 +285,19 @@ var pairs = map[string]verdictCase{
 	},
 
 	// E: members are cut off, or were killed. Records settle without them, and "not found" does not.
-	"E, 7 of 24":            {story{members: of(17, "r", 7, "."), size: 24, usual: 1}, whole, NoReason},
-	"E, 8 of 24":            {story{members: of(16, "r", 8, "."), size: 24, usual: 1, polls: 0.67}, incomplete, NetworkSplit},
-	"E, a third of a large": {story{members: of(14, "r", 10, "."), polls: 0.57}, incomplete, NetworkSplit},
-	"E, as many as ever":    {story{members: of(14, "r", 10, "."), polls: 0.57, usual: 0.6}, whole, NoReason},
-	"E, three tenths of a large, once counted": {
-		story{members: of(14, "r", 10, "."), polls: 0.57, counted: 0.64}, whole, NoReason,
-	},
-	"E, a half with the Sybils, once counted": {
-		story{members: of(14, "r", 10, "."), polls: 0.7, counted: 0.52}, incomplete, NetworkSplit,
-	},
-	"E, by the replicas only": {story{members: of(16, "r", 8, "."), size: 30, usual: 1, polls: 1}, incomplete, NetworkSplit},
-	"E, whom a census finds there": {
-		story{members: of(16, "r", 8, "."), size: 30, usual: 1, polls: 1, counted: 0.9}, whole, NoReason,
-	},
-	"E, with newcomers in their place": {
-		story{members: of(16, "r", 8, "."), size: 100, polls: 0.65, counted: 0.7, adjust: func(e *evidence) {
-			e.census.Growth = 0.45
-		}}, incomplete, NetworkSplit,
+	"E, if enough answer the roll":      {story{members: of(14, "r", 10, "."), polls: 0.57}, whole, NoReason},
+	"E, if too few do":                  {story{members: of(14, "r", 10, "."), polls: 0.57, outnumbered: true}, incomplete, NetworkSplit},
+	"E, though all the replicas answer": {story{members: of(24, "r"), outnumbered: true}, incomplete, NetworkSplit},
+	"E, until the roll is called":       {story{members: of(24, "r"), adjust: at(uncalled)}, incomplete, NetworkSplit},
+	"E, until the silent have been asked after that": {
+		story{members: of(16, "r", 8, "."), adjust: at(recalling)}, incomplete, NetworkSplit,
 	},
 	"E, for a reader without a list": {
-		story{members: of(16, "r", 8, "."), size: 24, usual: 1, adjust: func(e *evidence) { e.countable = false }}, open, NoReason,
+		story{members: of(16, "r", 8, "."), size: 24, adjust: func(e *evidence) { e.roll = attendance{} }}, open, NoReason,
 	},
 }
+
+func at(s stage) func(*evidence) { return func(e *evidence) { e.roll.stage = s } }
 
 // stall has the probes fall silent, before the polls have shown that anyone is gone.
 func stall(e *evidence) {

@@ -17,6 +17,8 @@ import (
 func (e *evidence) whyPartial() (why Reason, lasting bool) {
 	lost := e.view.Lost || 2*e.count(func(p *Peer) bool { return p.Replica && p.Lost }) > e.count(isReplica)
 	switch {
+	case e.mayBeSplit() && e.roll.possible && !e.roll.ready:
+		return UnverifiedNetwork, false
 	case e.mayBeSplit():
 		return NetworkSplit, true
 	case e.members.answered() < e.view.LeastToDeny:
@@ -31,8 +33,6 @@ func (e *evidence) whyPartial() (why Reason, lasting bool) {
 		return e.whySourceIsNeeded(), false
 	case e.crossing.unheard() || e.biasedMinority() || !e.seatsFilled():
 		return e.whyUnheard(), false
-	case e.awaitsList():
-		return UnverifiedNetwork, false
 	}
 	return NoReason, false
 }

@@ -56,6 +56,17 @@ func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
 	}
 }
 
+// Expected returns the size that a founder or the link's maker has given, or else the link's. It is 0 without either.
+func (b *Book) Expected() float64 { return b.expected }
+
+// ReturnedWith returns the size in the lists that Restore has just loaded, if the peer had been introduced, or else 0.
+func (b *Book) ReturnedWith() float64 {
+	if !b.returned {
+		return 0
+	}
+	return b.members.size
+}
+
 // View returns the parts of the peer's view that follow from its lists and its bootstrap peers.
 func (b *Book) View() view.View {
 	v := view.View{Expects: b.KnowsOthers(), Unvouched: !b.introduced()}

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -225,23 +226,26 @@ func (m *Members) Alternate(position keyspace.Point) {
 
 // Draw returns a member of r other than ourselves, by picking a random point and then one of the
 // few closest to it. So a crowd is drawn no more often than the space that it stands in.
-func (m *Members) Draw(r *Roster) (Entry, bool) {
+func (m *Members) Draw(r *Roster) (Entry, bool) { return m.drawBy(m.env.Rand, r) }
+
+func (m *Members) drawBy(dice *rand.Rand, r *Roster) (Entry, bool) {
 	// Liars may have filled a young column with their accomplices. The part in our own zone is not their work.
 	if r == &m.Column.Roster && m.Column.passes == FullPasses {
-		return m.draw(r, keyspace.All)
+		return m.draw(dice, r, keyspace.All)
 	}
-	return m.draw(r, m.Zone.within)
+	return m.draw(dice, r, m.Zone.within)
 }
 
-func (m *Members) draw(r *Roster, within keyspace.Range) (e Entry, ok bool) {
+func (m *Members) draw(dice *rand.Rand, r *Roster, within keyspace.Range) (e Entry, ok bool) {
 	// Taking only the closest would favour those who stand alone.
 	const choices = 4
 	seen := 0
-	for other := range r.Outward(within.Pick(m.env.Rand)) {
+	for other := range r.Outward(within.Pick(dice)) {
 		if _, usable := m.Contact(other); !usable || other.Position == m.env.Self.Position {
 			continue
 		}
-		if seen++; m.env.Rand.IntN(seen) == 0 {
+		seen++
+		if dice.IntN(seen) == 0 {
 			e = other
 		}
 		if seen == choices {
@@ -254,12 +258,16 @@ func (m *Members) draw(r *Roster, within keyspace.Range) (e Entry, ok bool) {
 // DrawAny is Draw from the zone or the column, with equal chances unless one of them is flooded. Half of the draws
 // from a flooded list, with the Sybils' usual share of the other, would be enough to outvote the honest.
 // If both are, it takes the one that gave the network's size. That has only clumps, which Draw passes over.
-func (m *Members) DrawAny() (Entry, bool) {
+func (m *Members) DrawAny() (Entry, bool) { return m.DrawAnyBy(m.env.Rand) }
+
+// DrawAnyBy is DrawAny with the caller's own dice.
+func (m *Members) DrawAnyBy(dice *rand.Rand) (Entry, bool) {
 	zone, column := m.flooded(&m.Zone), m.flooded(&m.Column)
-	if m.Column.Len() > 1 && (m.env.Rand.IntN(2) == 0 || zone) && (!column || zone && m.sizedByColumn) {
-		return m.Draw(&m.Column.Roster)
+	columnWillDo := m.Column.Len() > 1 && (!column || (zone && m.sizedByColumn))
+	if columnWillDo && (dice.IntN(2) == 0 || zone) {
+		return m.drawBy(dice, &m.Column.Roster)
 	}
-	return m.Draw(&m.Zone.Roster)
+	return m.drawBy(dice, &m.Zone.Roster)
 }
 
 // flooded reports whether l has a quarter more members than the network's size explains. That size is the lower of the two lists' estimates.

@@ -337,9 +337,6 @@ func (m *Monitor) poll(f *family, sampled bool) {
 		if sampled {
 			m.trial.take(took)
 			m.ep.Gauge.End(sample(), took)
-			if pong, ok := reply.Body.(*wire.Pong); ok {
-				m.ep.Gauge.Hear(pong)
-			}
 			m.ep.Window.Enrol(reply.Position, took, idle)
 		}
 		if took <= m.ep.Gauge.Patience() && m.ep.Gauge.Surprising(true) {

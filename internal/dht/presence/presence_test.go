@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
 	"github.com/lanternway/lanternway/internal/wire"
@@ -452,12 +451,9 @@ func TestAVeryLuckySampleOfALargeNetworkMakesNoOwnerOffline(t *testing.T) {
 	withSilent(300, 3, 117, rpc.Samples*13/16).expect(t, Unknown)
 }
 
-// Two fifths are cut off with the owner, and by chance only one of the sample. A census would show them.
+// Two fifths are cut off with the owner, and by chance only one of the sample.
 func TestTheLuckiestSampleOfALargeNetworkMakesNoOwnerOffline(t *testing.T) {
-	s, got := withSilent(100, 1, 39, rpc.Samples), Unknown
-	s.checker.Check(new(rpc.Job), s.owner.Key, func(state State) { got = state })
-	s.Advance(Limit)
-	knownbug.Shows(t, "Q8", got == Gone, "a running owner was called offline")
+	withSilent(100, 1, 39, rpc.Samples).expect(t, Unknown)
 }
 
 // Sixteen of 40 members are cut off with the owner. By chance they are only 4 of its witnesses, and 11 of 32 polled.

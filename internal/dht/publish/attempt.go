@@ -85,7 +85,9 @@ type attempt struct {
 	signed, refuted bool
 	// continues says that record renews a live version. Holders most likely have that, even if its receipts were too late.
 	continues bool
-	attacked  bool
+	// followsSaved says that the version before was saved too.
+	followsSaved bool
+	attacked     bool
 }
 
 func (p *Publisher) newAttempt(job *rpc.Job, e *entry) *attempt {
@@ -245,6 +247,7 @@ func (a *attempt) sign() {
 	}
 	a.record, a.signed, a.refuted, a.earlier = r, true, false, nil
 	a.continues = e.Reached > 0 && e.Lifetime(s) > 0 && e.Version.Live(s.Now)
+	a.followsSaved = a.continues && e.Stage == ledger.Saved
 	e.Sign(r, s)
 	p.write(e)
 	p.reconsider(e)
@@ -281,7 +284,7 @@ func (a *attempt) offer() {
 		kind := a.kind()
 		p.Finder.Endpoint.Admit(a.job, func() {
 			o := p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered)
-			a.latest = o
+			a.latest, o.prolongs = o, a.Prolongs()
 			a.stop = func() {
 				a.attacked = a.attacked || o.lookup.Attacked()
 				o.stop()
@@ -296,6 +299,10 @@ func (a *attempt) offer() {
 		}
 	})
 }
+
+// Prolongs reports whether the version only renews one that is saved. It must not wait for a roll call, since the next
+// renewals would then be late on a network that is slow.
+func (a *attempt) Prolongs() bool { return a.followsSaved && a.kind() == routine }
 
 func (a *attempt) kind() offerKind {
 	e := a.entry

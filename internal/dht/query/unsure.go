@@ -103,15 +103,15 @@ func (g *Reading) renewalMayBeLate(page []record.Record) bool {
 	})
 }
 
-// lacksCensus reports whether a page was read as one with records, and nothing else keeps it from being
+// lacksRollCall reports whether a page was read as one with records, and nothing else keeps it from being
 // called whole. Such a reading does less to rule out a partition, and a spot check does nothing.
-func (g *Reading) lacksCensus(partial Reason) bool {
+func (g *Reading) lacksRollCall(partial Reason) bool {
 	otherDoubt := partial != lookup.NoReason && partial != lookup.NetworkSplit
 	onlyHome := !g.tally.cached && g.search == nil && len(g.query.About) == 0
 	if g.stopped || otherDoubt || !onlyHome {
 		return false
 	}
-	return g.home == nil || g.home.SkippedCensus()
+	return g.home == nil || g.home.SkippedRoll()
 }
 
 // groupFellShort reports whether too few caches have answered for a page to be whole. Their home may be sure of it.

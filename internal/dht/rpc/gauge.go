@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,12 +10,6 @@ import (
 
 // SteepFall is a fall in the share of polls that are answered which chance brings about once in 1,000 times.
 const SteepFall = 0.25
-
-// OrdinaryRate is the share of members that answer with 30% of churn an hour and 5% of pairs blocked.
-const OrdinaryRate = 0.85
-
-// Fall is the part of the UsualRate that must go missing for that to be an outage, and no drift.
-const Fall = 0.2
 
 const (
 	// Samples is how many polls a Gauge goes by, to follow a change quickly. A third of the peers who lie
@@ -39,10 +32,6 @@ const (
 	RipeAfter = 25 * time.Second
 	// ripeAfter is so many ticks that this has passed for certain.
 	ripeAfter = int(RipeAfter/Tick) + 1
-
-	// UsualRate takes usualOver to follow a change, and fallOver to follow a Fall. Members who are cut off lapse in a
-	// quarter of that.
-	usualOver, fallOver = 10 * time.Minute, 2 * time.Hour
 
 	unanswered = math.MaxUint16
 )
@@ -69,15 +58,6 @@ type Gauge struct {
 	losing bool
 	// deserted says that fewer than Plenty are alive.
 	deserted bool
-	// unusual is how far UsualRate is above OrdinaryRate, and learned for how long it has followed the polls.
-	unusual float64
-	learned time.Duration
-	// fell is what taken was when the polls last showed a Fall.
-	fell int
-	// size is the network's, and usualSize follows that as UsualRate follows the polls.
-	size, usualSize float64
-	// hearsay stands in for both until the peer has learned them.
-	hearsay Hearsay
 }
 
 // A Sample is a poll that may yet be answered.
@@ -115,42 +95,7 @@ func (g *Gauge) Tick() {
 	g.takenBy[copy(g.takenBy[:], g.takenBy[1:])] = g.taken
 	g.slowTicks = max(g.slowTicks-1, 0)
 	g.unanswering.tick()
-	g.followUsual()
 	g.update()
-}
-
-// followUsual goes only by polls that have been made. Members who leave one by one are no side of a partition.
-func (g *Gauge) followUsual() {
-	first, end := max(g.ripe()-2*Samples, g.taken-History, 0), g.ripe()
-	if end-first < Samples/2 {
-		return
-	}
-	// A peer that has just started has little else to go by.
-	steady, over := g.share(first, end), min(g.learned+time.Minute, usualOver)
-	usual := g.UsualRate()
-	if min(steady, g.ResponseRate()) < (1-Fall)*usual {
-		over, g.fell = fallOver, g.taken
-	} else {
-		g.learned += Tick
-		steady = g.sinceFall(first, end)
-	}
-	step := float64(Tick) / float64(over)
-	g.unusual += (steady - usual) * step
-	if g.learned <= time.Minute {
-		g.unusual = max(g.unusual, steady-OrdinaryRate) // To assume too few could cause a denial.
-	}
-	g.usualSize = min(cmp.Or(g.usualSize, g.size), g.size)
-	g.usualSize += (g.size - g.usualSize) * step
-}
-
-// sinceFall returns the share of some polls that were answered, without those of a Fall that has ended. They would
-// lower the UsualRate for minutes, and readers would then do without the other side of the next partition.
-func (g *Gauge) sinceFall(first, end int) float64 {
-	first = max(first, g.fell)
-	if end-first < Samples/2 {
-		return g.UsualRate()
-	}
-	return g.share(first, end)
 }
 
 // AssumePoll adds a poll to the history, which counts once Assume has been called. It is for simulations.
@@ -168,7 +113,6 @@ func (g *Gauge) Assume() {
 	for range ripeAfter {
 		g.Tick()
 	}
-	g.unusual, g.learned = g.share(g.taken-History, g.taken)-OrdinaryRate, usualOver
 }
 
 // Median returns the round trip that Patience goes by.
@@ -242,21 +186,6 @@ func (g *Gauge) AliveRate() float64 {
 func (g *Gauge) SteadyRate() float64 {
 	return g.share(max(g.ripe()-2*Samples, g.taken-History), g.ripe())
 }
-
-// UsualRate returns the share of members that answer when there is no outage.
-func (g *Gauge) UsualRate() float64 { return OrdinaryRate + g.unusual }
-
-// A Baseline is what a Gauge has learned of the UsualRate.
-type Baseline struct {
-	unusual float64
-	learned time.Duration
-}
-
-// Baseline returns that of g.
-func (g *Gauge) Baseline() Baseline { return Baseline{g.unusual, g.learned} }
-
-// SetBaseline takes that of a Gauge which has polled the same members for longer.
-func (g *Gauge) SetBaseline(b Baseline) { g.unusual, g.learned = b.unusual, b.learned }
 
 // ripe returns how many polls have had that long, or more if there is no room to remember enough of those.
 func (g *Gauge) ripe() int { return max(g.takenBy[0], g.ripened, g.taken-History+Samples) }

@@ -1,0 +1,135 @@
+package rollcall
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+)
+
+// Lifetime is how long a round is kept for callers who can do with an old one.
+const Lifetime = 10 * time.Second
+
+// A Call asks whether so many members answer as clears a bar.
+type Call struct {
+	// Job gives the pings their priority, and is charged with them, if it is the most urgent when a round begins.
+	Job *rpc.Job
+	Bar Bar
+	// Only pings that were sent Since then count.
+	Since time.Time
+	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
+	Until time.Time
+}
+
+type caller struct {
+	Call
+	done func(passed bool)
+}
+
+// Call tells done the outcome. It never calls back before it has returned, or after stop. It waits until r is Ready.
+//
+// Callers share rounds of pings. One that has failed serves all callers for a while, since it is always safe to fail.
+func (r *Roll) Call(call Call, done func(passed bool)) (stop func()) {
+	c := &caller{call, done}
+	r.callers = append(r.callers, c)
+	r.env.Reset(&r.wake, 0)
+	return func() { r.drop(c) }
+}
+
+// Needless reports whether the network is so small that a bar is cleared without anyone's answer.
+func (r *Roll) Needless(bar Bar) bool {
+	all, sound := r.needs(bar)
+	return min(all, sound) < 0
+}
+
+func (r *Roll) drop(c *caller) {
+	r.callers = slices.DeleteFunc(r.callers, func(other *caller) bool { return other == c })
+}
+
+// advance tells the callers whose outcome is clear, and sends the pings that the others need.
+func (r *Roll) advance() {
+	if len(r.callers) == 0 {
+		return
+	}
+	if !r.Ready() {
+		r.env.Reset(&r.wake, r.ep.Gauge.Patience()/4)
+		return
+	}
+	r.follow()
+	r.tell()
+	var served []*caller
+	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
+		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.Since) })
+	}
+	switch {
+	case len(served) > 0:
+		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.Bar) }))
+	case r.held() > 0:
+		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
+	case len(r.callers) > 0:
+		r.begin()
+	}
+}
+
+// held returns for how long a caller still awaits late replies to the latest round.
+func (r *Roll) held() (left time.Duration) {
+	for _, c := range r.callers {
+		if d := r.latest; d != nil && !d.ended.IsZero() && !d.began.Before(c.Since) {
+			left = max(left, c.Until.Sub(r.env.Now()))
+		}
+	}
+	return left
+}
+
+// outranks reports whether a user waits, and d is for background work, which may be stuck in the queue.
+func (r *Roll) outranks(d *round) bool {
+	return len(r.callers) > 0 && d.purpose.Background() && !r.urgent().Purpose.Background()
+}
+
+// urgent returns the job of the most urgent caller.
+func (r *Roll) urgent() *rpc.Job {
+	return slices.MinFunc(r.callers, func(a, b *caller) int { return cmp.Compare(a.Job.Purpose, b.Job.Purpose) }).Job
+}
+
+func (r *Roll) tell() {
+	for _, c := range slices.Clone(r.callers) {
+		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
+			r.drop(c)
+			c.done(passed)
+		}
+	}
+}
+
+func (r *Roll) outcome(c *caller) (passed, clear bool) {
+	all, sound := r.needs(c.Bar)
+	d := r.latest
+	switch {
+	case r.Needless(c.Bar):
+		return true, true
+	case d == nil:
+		return false, false
+	case d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations):
+		return true, !d.began.Before(c.Since)
+	}
+	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
+		return false, false
+	}
+	return false, r.env.Since(d.ended) < rpc.ReplyWait || !d.began.Before(c.Since) || r.held() > 0
+}
+
+// mayPass reports whether a larger panel could clear a bar that the latest round has not.
+func (r *Roll) mayPass(bar Bar) bool {
+	all, sound := r.needs(bar)
+	d := r.latest
+	return d.clears(d.heard, all, -deviations) || d.clears(d.sound, sound, -deviations)
+}
+
+// begin starts a round. That is only when the last has served its callers, which bounds the pings of a busy peer.
+func (r *Roll) begin() {
+	if r.latest != nil {
+		r.latest.asking.Close()
+	}
+	r.latest = r.newRound()
+	r.latest.goOn(true)
+}

@@ -1,0 +1,175 @@
+// Package rollcall makes writers and readers meet, so that no side of a partition denies what another has saved.
+//
+// The roll is how many members the network has. A writer collects its receipts and then calls the roll, and a reader
+// calls the roll and then hears the key's holders. Their bars are so high that both have heard one honest member.
+// Members beyond a partition lapse from the lists like those who have left, so the roll falls only when a writer's
+// bar is cleared. journal/roll-call.md has the reasons.
+package rollcall
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/disk"
+	"github.com/lanternway/lanternway/internal/dht/env"
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/dht/threat"
+	"github.com/lanternway/lanternway/internal/timer"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// drift is the part of the roll that a list may lack without being short. A size is not known more closely.
+	drift = 1.0 / 32
+	// reviewGap is the least time between two calls that only serve to lower the roll.
+	reviewGap = 2 * time.Minute
+	// The time spent short of the roll goes to disk in steps of waitStep.
+	waitStep = 10 * time.Minute
+	// rollKey is on the shelf disk.Peers, and has the roll and that time in seconds.
+	rollKey = "roll"
+)
+
+// A Roll is one peer's.
+type Roll struct {
+	// Told returns the count in the peer's link, which stands in for a roll of its own. It is 0 if there is none.
+	Told func() float64
+	// Forgot reports whether the peer has lost records that it had signed for, and has yet to recover.
+	Forgot func() bool
+	// Save writes an entry to disk.
+	Save func(disk.Entry)
+
+	env     *env.Env
+	ep      *rpc.Endpoint
+	members *membership.Members
+
+	// kept is the most members that the peer has counted since a call last cleared ToSave, in all its lives. It is 0
+	// until one has. seen is the same since the peer started or came back.
+	kept, seen float64
+	// waited is for how long it has run with a list that is short of the roll.
+	waited time.Duration
+	// written is the value on disk.
+	written string
+	// reviewed is when it last called the roll for the roll's own sake.
+	reviewed time.Time
+
+	// secret draws the panel of a large network.
+	secret  uint64
+	latest  *round
+	callers []*caller
+	wake    timer.Timer
+}
+
+// New returns the Roll of a peer that has none yet.
+func New(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Roll {
+	r := &Roll{
+		Told: func() float64 { return 0 }, Forgot: func() bool { return false }, Save: func(disk.Entry) {},
+		env: e, ep: ep, members: members,
+	}
+	r.wake.Fire = r.advance
+	return r
+}
+
+// Ready reports whether the peer has a list to call.
+func (r *Roll) Ready() bool { return r.members.Knows(r.env.Self.Position) }
+
+// Pong returns the peer's answer to a roll call.
+func (r *Roll) Pong() *wire.Pong { return &wire.Pong{Forgot: r.Forgot(), Short: r.Short()} }
+
+// Assume gives the peer the roll that it would have some time after joining. It is for simulations.
+func (r *Roll) Assume() {
+	r.kept, r.seen = r.members.Size(), r.members.Size()
+	r.written = r.Entry().Value
+}
+
+// Away says that the peer has been, so that the others may have lowered the roll without it.
+func (r *Roll) Away() { r.seen = 0 }
+
+// Tick must be called once in every rpc.Tick.
+func (r *Roll) Tick() {
+	if r.latest != nil && len(r.callers) == 0 && r.env.Since(r.latest.began) > Lifetime {
+		r.latest.asking.Close()
+		r.latest = nil
+	}
+	if !r.Ready() {
+		return
+	}
+	r.follow()
+	r.waited += rpc.Tick
+	if !r.Short() {
+		r.waited = 0
+	} else if r.waited > r.env.Rules.MaxLifetime {
+		r.lower() // All that the missing had saved by the time they were missed has expired.
+	}
+	unsettled := r.kept == 0 || r.Short()
+	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
+		r.reviewed = r.env.Now()
+		r.Call(Call{Job: r.ep.TableJob(), Bar: ToSave, Since: r.env.Now()}, func(passed bool) {
+			if passed {
+				r.lower()
+			}
+		})
+	}
+	r.write()
+}
+
+// Entry returns what a later life needs.
+func (r *Roll) Entry() disk.Entry {
+	e := disk.Entry{Shelf: disk.Peers, Key: rollKey}
+	if waited := r.waited.Truncate(waitStep); r.kept > 0 || waited > 0 {
+		e.Value = fmt.Sprintf("%.0f %.0f", r.kept, waited.Seconds())
+	}
+	return e
+}
+
+// Restore takes the entries of an earlier life, by key. listed is the size of the network in its lists, if it had been
+// introduced. That is the roll of a store from before there were rolls.
+func (r *Roll) Restore(saved map[string]string, listed float64) {
+	var kept, waited uint32
+	if _, err := fmt.Sscan(saved[rollKey], &kept, &waited); err != nil {
+		r.kept = listed
+		return
+	}
+	r.kept, r.waited, r.written = float64(kept), time.Duration(waited)*time.Second, saved[rollKey]
+}
+
+func (r *Roll) write() {
+	if e := r.Entry(); e.Value != r.written {
+		r.written = e.Value
+		r.Save(e)
+	}
+}
+
+// follow raises the roll to the list's size. It is for a complete list, since others can dictate the size until then.
+func (r *Roll) follow() {
+	r.seen = max(r.seen, r.members.Size())
+	if r.kept > 0 {
+		r.kept = max(r.kept, r.seen)
+	}
+}
+
+func (r *Roll) lower() { r.kept, r.seen, r.waited = r.members.Size(), r.members.Size(), 0 }
+
+// remembered returns the roll from before the peer started or came back.
+func (r *Roll) remembered() float64 {
+	if r.kept > 0 {
+		return r.kept
+	}
+	return r.Told()
+}
+
+// Short reports whether the list lacks members of the roll, who may be beyond a partition.
+func (r *Roll) Short() bool { return r.members.Size() < (1-drift)*max(r.remembered(), r.seen) }
+
+// needs returns the two ways to pass a bar: that more members answer than all, or more than sound who are not Short.
+//
+// The second is for a newcomer, and for a peer that was away while the network shrank. It takes the others' word that
+// nobody is missing from the list that it has now. They must be more than the liars on the roll that it remembers.
+func (r *Roll) needs(bar Bar) (all, sound float64) {
+	all, before := math.Inf(1), r.remembered()
+	if r.kept > 0 {
+		all = bar(r.kept)
+	}
+	return all, max(bar(math.Floor(r.seen/(1-drift))), min(threat.Plenty*before, bar(before)))
+}

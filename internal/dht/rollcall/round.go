@@ -1,0 +1,195 @@
+package rollcall
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+const (
+	// A large network is called through a panel. That has firstPanel seats, which settles most calls on an ordinary
+	// day, and grows fourfold up to fullPanel while the outcome is in doubt.
+	firstPanel, fullPanel = 64, 1024
+	// deviations is by how many standard deviations a panel must clear a bar.
+	deviations = 3
+	// A call fails only after leastWaves of pings. They go on up to mostWaves while over lossyShare of the silent answer.
+	leastWaves, mostWaves, lossyShare = 3, 6, 0.15
+)
+
+// A round is one calling of the roll, in waves of pings.
+type round struct {
+	r       *Roll
+	purpose wire.Purpose
+	asking  *rpc.Fanout
+	// began is when the first wave went out, and ended when the last had had its time.
+	began, ended time.Time
+	waves        int
+
+	// size is the network's. called are the members who stand for it, and everyone says that they are all.
+	size     float64
+	called   []*member
+	everyone bool
+	// draw gives the same panel in each round, so that to call again is not to roll the dice again.
+	draw *rand.Rand
+	// seats is how many the called have together. heard counts those of the members who have answered, and sound those
+	// of them who are not short of their own rolls.
+	seats, heard, sound int
+	// retried counts the silent whom the latest wave asked again, and gained those of them who have answered.
+	// grown says that it also had new members.
+	retried, gained int
+	grown           bool
+}
+
+// A member has a seat for each time that it was drawn.
+type member struct {
+	wire.Contact
+	seats          int
+	asked, replied bool
+	// counts and sound are as in a round.
+	counts, sound bool
+}
+
+func (r *Roll) newRound() *round {
+	job := r.urgent()
+	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
+	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: job.Charge}, r.advance)
+	return d
+}
+
+// clears reports whether so many seats stand for more than bar members, by a margin of so many standard deviations.
+func (d *round) clears(seats int, bar, margin float64) bool {
+	if d.seats == 0 || bar >= d.size {
+		return false
+	}
+	if !d.everyone {
+		share := max(bar, 0) / d.size
+		bar += margin * d.size * math.Sqrt(share*(1-share)/float64(d.seats))
+	}
+	return float64(seats)*d.size > bar*float64(d.seats)
+}
+
+// goOn sends the next wave once the last has had its time, or ends the round. hopeful says that more seats may help.
+func (d *round) goOn(hopeful bool) {
+	if d.asking.Waiting() {
+		return
+	}
+	grows := hopeful && !d.everyone && d.seats < fullPanel
+	lossy := float64(d.gained) > lossyShare*float64(d.retried)
+	retries := d.waves < leastWaves || d.grown || lossy
+	if d.waves < mostWaves && (grows || retries) {
+		d.grown = grows
+		if grows {
+			d.grow(max(4*d.seats, firstPanel))
+		}
+		d.ping()
+	}
+	if !d.asking.Waiting() {
+		d.ended = d.r.env.Now()
+		d.r.env.Reset(&d.r.wake, 0)
+	}
+}
+
+// grow gives the panel so many seats, or calls everyone if they are not many more. A crowd of placed IDs weighs only as
+// the space that it stands in, so it is drawn from even then.
+func (d *round) grow(seats int) {
+	m := d.r.members
+	byPosition := map[keyspace.Point]*member{}
+	for _, p := range d.called {
+		byPosition[p.Position] = p
+	}
+	call := func(c wire.Contact) *member {
+		p := byPosition[c.Position]
+		if p == nil {
+			p = &member{Contact: c}
+			byPosition[c.Position], d.called = p, append(d.called, p)
+		}
+		return p
+	}
+	crowded := float64(m.Zone.Len()) > d.size*5/4
+	d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !crowded
+	if d.everyone {
+		for e := range m.Zone.In(keyspace.All) {
+			if c, usable := m.Contact(e); usable || e.Position == d.r.env.Self.Position {
+				call(c).seats = 1
+			}
+		}
+	}
+	for n := d.seats; n < seats && !d.everyone; n++ {
+		if e, ok := m.DrawAnyBy(d.dice()); ok {
+			c, _ := m.Contact(e)
+			call(c).seats++
+		}
+	}
+	d.seats, d.heard, d.sound = 0, 0, 0
+	for _, p := range d.called {
+		d.seats += p.seats
+		d.count(p)
+	}
+}
+
+func (d *round) dice() *rand.Rand {
+	if d.r.secret == 0 {
+		d.r.secret = d.r.env.Rand.Uint64()
+	}
+	if d.draw == nil {
+		d.draw = rand.New(rand.NewPCG(d.r.secret, 0))
+	}
+	return d.draw
+}
+
+// ping asks all who have yet to answer. Nine honest replies in ten come within the first wait, and a late one counts.
+func (d *round) ping() {
+	ep := d.r.ep
+	d.waves, d.retried, d.gained = d.waves+1, 0, 0
+	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)
+	for _, p := range d.called {
+		again := p.asked
+		p.asked = true
+		switch {
+		case p.replied:
+			continue
+		case p.Position == d.r.env.Self.Position:
+			d.hear(p, d.r.Pong())
+			continue
+		case again:
+			d.retried++
+		}
+		d.asking.Ask(p.Contact, &wire.Ping{}, wait, func(reply *wire.Packet, _ bool) {
+			if !p.replied && again {
+				d.gained++
+			}
+			d.hear(p, reply.Body)
+		})
+	}
+}
+
+// hear takes a reply. A member that is busy is on our side. One that refuses us for another reason, such as our clock,
+// is on another. One that has lost its disk is no witness of what it had signed for.
+func (d *round) hear(p *member, reply wire.Body) {
+	if p.replied {
+		return
+	}
+	p.replied = true
+	switch m := reply.(type) {
+	case *wire.Pong:
+		p.counts, p.sound = !m.Forgot, !m.Forgot && !m.Short
+	case *wire.Refusal:
+		p.counts = m.Reason == wire.Busy
+	default:
+		p.counts, p.sound = true, true // It could as well have sent a Pong.
+	}
+	d.count(p)
+}
+
+func (d *round) count(p *member) {
+	if p.counts {
+		d.heard += p.seats
+	}
+	if p.sound {
+		d.sound += p.seats
+	}
+}
