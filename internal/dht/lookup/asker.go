@@ -162,6 +162,9 @@ func (a *asker) askAgain(p *Peer, wait time.Duration) {
 }
 
 func (a *asker) send(p *Peer, wait time.Duration, again bool) {
+	if a.Roll != nil && wait > 0 {
+		p.afterWave = a.Roll.Waves()
+	}
 	question := a.plan.Question(p, again)
 	a.requests.Ask(p.Contact, question, wait, func(reply *wire.Packet, _ bool) {
 		// Anyone can send a bare "busy" from an address, so it shows the member alive only if the address is surely its.

@@ -73,6 +73,8 @@ type Peer struct {
 
 	// index is its place among the steps. namers counts the lists that have it.
 	index, namers int
+	// afterWave is how many waves the roll calls had had when it was last sent the question, and given time to answer.
+	afterWave int
 	// missed is how many requests in a row it has missed, and missedBefore how many when this lookup first asked it.
 	// tracked says that our own list keeps that count between lookups, and listed that it is known to be a member.
 	missed, missedBefore int

@@ -11,8 +11,8 @@ import (
 )
 
 // This part of the verdict keeps one side of a partition from denying what the other has saved. A reader says that a
-// key has no more only if it has called the roll, and has asked the silent holders after that. A partition may have
-// healed just in time for the roll call, and too late for the first requests.
+// key has no more only if it has called the roll, and has asked the silent holders after the last pings left. A partition
+// may have healed just in time for those, and too late for earlier requests.
 
 // An attendance is how far a reader has come with that.
 type attendance struct {
@@ -81,18 +81,19 @@ func (l *Lookup) callRoll() {
 	l.leaveRoll = l.Roll.Call(call, func(enough bool) {
 		l.stage = failed
 		if enough {
-			l.stage = counted
+			l.stage, l.passedWith = counted, l.Roll.Waves()
 		}
 		l.advance()
 	})
 }
 
 // recallSilent is called whenever all requests have had their time. Once the roll call has passed, it asks each silent
-// holder again, even one that lookups usually take turns at. It reports whether there is anyone to wait for.
+// holder that has not been asked since the pings left, even one that lookups usually take turns at. It reports whether
+// there is anyone to wait for.
 func (l *Lookup) recallSilent() (waits bool) {
 	if l.stage == counted && !l.Roll.Needless(rollcall.ToDeny) {
 		for _, p := range l.Members() {
-			if !p.Replied() && p.Outcome == Waiting {
+			if !p.Replied() && p.Outcome == Waiting && p.afterWave < l.passedWith {
 				l.asker.askAgain(p, l.timeout(nil))
 			}
 		}

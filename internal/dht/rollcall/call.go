@@ -34,8 +34,19 @@ func (r *Roll) Call(call Call, done func(passed bool)) (stop func()) {
 	c := &caller{call, done}
 	r.callers = append(r.callers, c)
 	r.env.Reset(&r.wake, 0)
+	if len(r.callers) == 1 && r.Ready() {
+		// The pings go ahead of the caller's own requests, which then need not be repeated. See Waves.
+		r.follow()
+		if _, clear := r.outcome(c); !clear {
+			r.ask()
+		}
+	}
 	return func() { r.drop(c) }
 }
+
+// Waves counts the waves of pings so far. A request that is made after the wave with which a call passes meets the
+// network as that wave did, or after a partition has healed further. An earlier request may have been lost to one.
+func (r *Roll) Waves() int { return r.waves }
 
 // Needless reports whether the network is so small that a bar is cleared without anyone's answer.
 func (r *Roll) Needless(bar Bar) bool {
@@ -58,6 +69,11 @@ func (r *Roll) advance() {
 	}
 	r.follow()
 	r.tell()
+	r.ask()
+}
+
+// ask sends the pings that the callers need, and calls nobody back.
+func (r *Roll) ask() {
 	var served []*caller
 	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
 		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.Since) })

@@ -57,6 +57,7 @@ type Roll struct {
 	// secret draws the panel of a large network.
 	secret  uint64
 	latest  *round
+	waves   int
 	callers []*caller
 	wake    timer.Timer
 }

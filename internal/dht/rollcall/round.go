@@ -144,6 +144,7 @@ func (d *round) dice() *rand.Rand {
 // ping asks all who have yet to answer. Nine honest replies in ten come within the first wait, and a late one counts.
 func (d *round) ping() {
 	ep := d.r.ep
+	d.r.waves++
 	d.waves, d.retried, d.gained = d.waves+1, 0, 0
 	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)
 	for _, p := range d.called {
