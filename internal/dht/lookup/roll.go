@@ -77,7 +77,7 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Since: l.began}
+	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Witnesses: true, Since: l.began}
 	l.leaveRoll = l.Roll.Call(call, func(enough bool) {
 		l.stage = failed
 		if enough {

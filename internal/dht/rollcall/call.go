@@ -16,6 +16,9 @@ type Call struct {
 	// Job gives the pings their priority, and is charged with them, if it is the most urgent when a round begins.
 	Job *rpc.Job
 	Bar Bar
+	// Witnesses says that a member counts only if it still has what it has signed for, which is what a reader needs.
+	// To others it is enough that it is on their side.
+	Witnesses bool
 	// Only pings that were sent Since then count.
 	Since time.Time
 	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
@@ -80,7 +83,7 @@ func (r *Roll) ask() {
 	}
 	switch {
 	case len(served) > 0:
-		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.Bar) }))
+		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.latest.passes(c.Call, -deviations) }))
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
 	case len(r.callers) > 0:
@@ -118,27 +121,19 @@ func (r *Roll) tell() {
 }
 
 func (r *Roll) outcome(c *caller) (passed, clear bool) {
-	all, sound := r.needs(c.Bar)
 	d := r.latest
 	switch {
 	case r.Needless(c.Bar):
 		return true, true
 	case d == nil:
 		return false, false
-	case d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations):
+	case d.passes(c.Call, deviations):
 		return true, !d.began.Before(c.Since)
 	}
 	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
 		return false, false
 	}
 	return false, r.env.Since(d.ended) < rpc.ReplyWait || !d.began.Before(c.Since) || r.held() > 0
-}
-
-// mayPass reports whether a larger panel could clear a bar that the latest round has not.
-func (r *Roll) mayPass(bar Bar) bool {
-	all, sound := r.needs(bar)
-	d := r.latest
-	return d.clears(d.heard, all, -deviations) || d.clears(d.sound, sound, -deviations)
 }
 
 // begin starts a round. That is only when the last has served its callers, which bounds the pings of a busy peer.

@@ -44,9 +44,12 @@ func (s *scene) answer(n int, pong wire.Pong) {
 	}
 }
 
-func (s *scene) passes(bar Bar) (passed bool) {
+func (s *scene) passes(bar Bar) bool { return s.passesAs(Call{Bar: bar}) }
+
+func (s *scene) passesAs(call Call) (passed bool) {
 	over := false
-	s.Call(Call{Job: new(rpc.Job), Bar: bar, Since: s.Now()}, func(p bool) { passed, over = p, true })
+	call.Job, call.Since = new(rpc.Job), s.Now()
+	s.Call(call, func(p bool) { passed, over = p, true })
 	s.Until(time.Minute, func() bool { return over })
 	s.Advance(rpc.ReplyWait)
 	return passed
@@ -134,11 +137,15 @@ func TestACallerWhoKnowsThatMembersAreSlowWaitsForThem(t *testing.T) {
 	}
 }
 
-func TestMembersWhoHaveLostTheirDisksCountAsSilent(t *testing.T) {
+// Newcomers on empty disks say the same until they have caught up, and a young network has few others.
+func TestMembersWhoHaveLostTheirDisksCountOnlyForWriters(t *testing.T) {
 	s := newScene(40)
 	s.Assume()
-	if s.answer(40, wire.Pong{Forgot: true}); s.passes(ToDeny) {
+	if s.answer(40, wire.Pong{Forgot: true}); s.passesAs(Call{Bar: ToDeny, Witnesses: true}) {
 		t.Error("they are enough to deny")
+	}
+	if !s.passes(ToSave) {
+		t.Error("they are too few to save")
 	}
 }
 

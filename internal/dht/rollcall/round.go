@@ -35,22 +35,26 @@ type round struct {
 	everyone bool
 	// draw gives the same panel in each round, so that to call again is not to roll the dice again.
 	draw *rand.Rand
-	// seats is how many the called have together. heard counts those of the members who have answered, and sound those
-	// of them who are not short of their own rolls.
-	seats, heard, sound int
+	// seats is how many the called have together.
+	seats int
+	// there counts those of the members who have answered, and witnesses of those who have lost no records either.
+	there, witnesses tally
 	// retried counts the silent whom the latest wave asked again, and gained those of them who have answered.
 	// grown says that it also had new members.
 	retried, gained int
 	grown           bool
 }
 
+// A tally has the seats of some members, and of those among them who are not short of their own rolls.
+type tally struct{ heard, sound int }
+
 // A member has a seat for each time that it was drawn.
 type member struct {
 	wire.Contact
 	seats          int
 	asked, replied bool
-	// counts and sound are as in a round.
-	counts, sound bool
+	// there says that it is on our side. short and forgot are as in a Pong.
+	there, short, forgot bool
 }
 
 func (r *Roll) newRound() *round {
@@ -58,6 +62,16 @@ func (r *Roll) newRound() *round {
 	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
 	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: job.Charge}, r.advance)
 	return d
+}
+
+// passes reports whether the answers so far are enough for a call, by a margin of so many standard deviations.
+func (d *round) passes(c Call, margin float64) bool {
+	all, sound := d.r.needs(c.Bar)
+	t := d.there
+	if c.Witnesses {
+		t = d.witnesses
+	}
+	return d.clears(t.heard, all, margin) || d.clears(t.sound, sound, margin)
 }
 
 // clears reports whether so many seats stand for more than bar members, by a margin of so many standard deviations.
@@ -77,7 +91,9 @@ func (d *round) goOn(hopeful bool) {
 	if d.asking.Waiting() {
 		return
 	}
-	grows := hopeful && !d.everyone && d.seats < fullPanel
+	// The roll rises with the list, so those who have joined meanwhile must be called too.
+	joined := d.everyone && d.r.members.Size() > d.size
+	grows := joined || (hopeful && !d.everyone && d.seats < fullPanel)
 	lossy := float64(d.gained) > lossyShare*float64(d.retried)
 	retries := d.waves < leastWaves || d.grown || lossy
 	if d.waves < mostWaves && (grows || retries) {
@@ -109,6 +125,7 @@ func (d *round) grow(seats int) {
 		}
 		return p
 	}
+	d.size = m.Size()
 	crowded := float64(m.Zone.Len()) > d.size*5/4
 	d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !crowded
 	if d.everyone {
@@ -124,7 +141,7 @@ func (d *round) grow(seats int) {
 			call(c).seats++
 		}
 	}
-	d.seats, d.heard, d.sound = 0, 0, 0
+	d.seats, d.there, d.witnesses = 0, tally{}, tally{}
 	for _, p := range d.called {
 		d.seats += p.seats
 		d.count(p)
@@ -177,20 +194,28 @@ func (d *round) hear(p *member, reply wire.Body) {
 	p.replied = true
 	switch m := reply.(type) {
 	case *wire.Pong:
-		p.counts, p.sound = !m.Forgot, !m.Forgot && !m.Short
+		p.there, p.short, p.forgot = true, m.Short, m.Forgot
 	case *wire.Refusal:
-		p.counts = m.Reason == wire.Busy
+		p.there, p.short = m.Reason == wire.Busy, true
 	default:
-		p.counts, p.sound = true, true // It could as well have sent a Pong.
+		p.there = true // It could as well have sent a Pong.
 	}
 	d.count(p)
 }
 
 func (d *round) count(p *member) {
-	if p.counts {
-		d.heard += p.seats
+	if !p.there {
+		return
 	}
-	if p.sound {
-		d.sound += p.seats
+	d.there.add(p)
+	if !p.forgot {
+		d.witnesses.add(p)
+	}
+}
+
+func (t *tally) add(p *member) {
+	t.heard += p.seats
+	if !p.short {
+		t.sound += p.seats
 	}
 }
