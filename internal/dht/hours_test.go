@@ -298,3 +298,18 @@ func TestARestoredMemberCountsAmongTheSignersOnlyUntilWhatItHasLostHasExpired(t 
 		n.expect(content(0))
 	}
 }
+
+// Eleven of 20 have left for good, and the rest are on for half an hour each evening.
+func TestAClubThatHasShrunkSavesAgainAfterTheLongestLifetimeThoughItIsMostlyOff(t *testing.T) {
+	t.Parallel()
+	c := newClub(t)
+	owner := c.evening[1]
+	for day := range 2 {
+		c.switchTo(c.evening, 23*time.Hour+30*time.Minute)
+		c.run(28 * time.Minute)
+		owner.leaveFindable(lasting(day, 1))
+	}
+	c.switchTo(c.evening, 23*time.Hour+30*time.Minute)
+	c.run(time.Minute)
+	c.evening[2].expect(content(2), owner.save(lasting(2, 1)))
+}

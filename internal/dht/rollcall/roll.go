@@ -25,9 +25,7 @@ const (
 	drift = 1.0 / 32
 	// reviewGap is the least time between two calls that only serve to lower the roll.
 	reviewGap = 2 * time.Minute
-	// The time spent short of the roll goes to disk in steps of waitStep.
-	waitStep = 10 * time.Minute
-	// rollKey is on the shelf disk.Peers, and has the roll and that time in seconds.
+	// rollKey is on the shelf disk.Peers. It has the roll, and then the dates of its wait in Unix seconds.
 	rollKey = "roll"
 )
 
@@ -47,8 +45,7 @@ type Roll struct {
 	// kept is the most members that the peer has counted since a call last cleared ToSave, in all its lives. It is 0
 	// until one has. seen is the same since the peer started or came back.
 	kept, seen float64
-	// waited is for how long it has run with a list that is short of the roll.
-	waited time.Duration
+	wait       wait
 	// written is the value on disk.
 	written string
 	// reviewed is when it last called the roll for the roll's own sake.
@@ -84,7 +81,7 @@ func (r *Roll) Assume() {
 }
 
 // Away says that the peer has been, so that the others may have lowered the roll without it.
-func (r *Roll) Away() { r.seen = 0 }
+func (r *Roll) Away() { r.seen, r.wait.watched = 0, 0 }
 
 // Tick must be called once in every rpc.Tick.
 func (r *Roll) Tick() {
@@ -96,11 +93,11 @@ func (r *Roll) Tick() {
 		return
 	}
 	r.follow()
-	r.waited += rpc.Tick
+	now, agreed := r.env.AgreedNow()
 	if !r.Short() {
-		r.waited = 0
-	} else if r.waited > r.env.Rules.MaxLifetime {
-		r.lower() // All that the missing had saved by the time they were missed has expired.
+		r.wait = wait{}
+	} else if agreed && r.wait.tick(now, r.env.Rules.MaxLifetime) {
+		r.lower()
 	}
 	unsettled := r.kept == 0 || r.Short()
 	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
@@ -117,8 +114,8 @@ func (r *Roll) Tick() {
 // Entry returns what a later life needs.
 func (r *Roll) Entry() disk.Entry {
 	e := disk.Entry{Shelf: disk.Peers, Key: rollKey}
-	if waited := r.waited.Truncate(waitStep); r.kept > 0 || waited > 0 {
-		e.Value = fmt.Sprintf("%.0f %.0f", r.kept, waited.Seconds())
+	if r.kept > 0 || r.wait.began > 0 {
+		e.Value = fmt.Sprintf("%.0f %d %d", r.kept, r.wait.began, r.wait.last/waitStep*waitStep)
 	}
 	return e
 }
@@ -126,12 +123,12 @@ func (r *Roll) Entry() disk.Entry {
 // Restore takes the entries of an earlier life, by key. listed is the size of the network in its lists, if it had been
 // introduced. That is the roll of a store from before there were rolls.
 func (r *Roll) Restore(saved map[string]string, listed float64) {
-	var kept, waited uint32
-	if _, err := fmt.Sscan(saved[rollKey], &kept, &waited); err != nil {
+	var kept, began, last uint32
+	if _, err := fmt.Sscan(saved[rollKey], &kept, &began, &last); err != nil {
 		r.kept = listed
 		return
 	}
-	r.kept, r.waited, r.written = float64(kept), time.Duration(waited)*time.Second, saved[rollKey]
+	r.kept, r.wait, r.written = float64(kept), wait{began: int64(began), last: int64(last)}, saved[rollKey]
 }
 
 func (r *Roll) write() {
@@ -149,7 +146,7 @@ func (r *Roll) follow() {
 	}
 }
 
-func (r *Roll) lower() { r.kept, r.seen, r.waited = r.members.Size(), r.members.Size(), 0 }
+func (r *Roll) lower() { r.kept, r.seen, r.wait = r.members.Size(), r.members.Size(), wait{} }
 
 // remembered returns the roll from before the peer started or came back.
 func (r *Roll) remembered() float64 {

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,7 +157,7 @@ func TestASideOfHalfWaitsForTheLongestLifetimeThroughRestarts(t *testing.T) {
 	if s.passes(ToSave) || s.passes(ToDeny) || !s.Pong().Short {
 		t.Error("the side is taken for the network")
 	}
-	if s.run(time.Hour + 2*waitStep); !s.passes(ToSave) || s.Pong().Short {
+	if s.run(time.Hour); !s.passes(ToSave) || s.Pong().Short {
 		t.Error("the wait has not ended")
 	}
 }
@@ -165,11 +166,11 @@ func TestTheRollFallsOnceAWritersCallPasses(t *testing.T) {
 	s := newScene(40)
 	s.Restore(nil, 60)
 	s.answer(36, wire.Pong{Short: true})
-	if s.run(time.Minute); s.disk[rollKey] != "60 0" {
+	if s.run(time.Minute); !strings.HasPrefix(s.disk[rollKey], "60 ") {
 		t.Errorf("with 36 of 60 the disk has %q", s.disk[rollKey])
 	}
 	s.answer(37, wire.Pong{Short: true})
-	if s.run(2 * reviewGap); s.disk[rollKey] != "40 0" {
+	if s.run(2 * reviewGap); s.disk[rollKey] != "40 0 0" {
 		t.Errorf("with 37 of 60 the disk has %q", s.disk[rollKey])
 	}
 }
