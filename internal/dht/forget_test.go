@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/replication"
 	"github.com/lanternway/lanternway/internal/identity"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // These tests are about the promise that an operator can end the wait for members who are gone for good.
@@ -138,4 +139,64 @@ func TestMembersWhoAreForgottenOrHaveForgottenStillCountAmongTheSigners(t *testi
 		c.switchTo(on, time.Hour)
 		c.expectNoDenial(c.morning, 2*time.Minute)
 	}
+}
+
+// Nobody has been off, so only the roll keeps the nine who are left from saving.
+func TestForgettingTakesMembersOffTheRoll(t *testing.T) {
+	t.Parallel()
+	for _, anew := range []bool{false, true} {
+		c := newClub(t)
+		founder, member, gone := c.evening[0], c.evening[1], c.morning
+		kill(gone)
+		c.run(45 * time.Minute)
+		founder.expectMissing(gone...)
+		for range 6 {
+			founder.forget(gone[0], gone[1])
+		}
+		c.run(3 * time.Minute)
+		founder.leaveFindable(provide(0))
+		member.leaveFindable(provide(1))
+		if anew {
+			founder.forget(founder)
+		} else {
+			founder.forget(gone[2:]...)
+		}
+		founder.expectMissing()
+		founder.restartOn(founder.saved)
+		c.run(3 * time.Minute)
+		founder.save(provide(2))
+		member.save(provide(3))
+		member.expect(content(4))
+	}
+}
+
+func TestMembersWhoAreStillListedCanBeTakenOffTheRollAndAreBackOnItOnceHeard(t *testing.T) {
+	t.Parallel()
+	c := newClub(t)
+	n, gone := c.evening[1], c.morning
+	c.switchTo(c.evening, time.Minute)
+	n.leaveFindable(provide(0))
+	n.forget(gone...)
+	c.run(time.Minute)
+	n.save(provide(1))
+	c.switchOn(gone)
+	c.run(30 * time.Minute)
+	kill(gone)
+	n.leaveFindable(provide(2))
+}
+
+func TestOneLiarAmongTheBootstrapPeersTakesNobodyOffTheRoll(t *testing.T) {
+	t.Parallel()
+	c := newClub(t)
+	n, liar := c.evening[1], c.evening[2]
+	n.kill()
+	n.startWith(liar.contact, c.evening[0].contact)
+	c.rewrite([]*node{liar}, func(_ *node, reply *wire.Packet) {
+		if pong, ok := reply.Body.(*wire.Pong); ok {
+			*pong = wire.Pong{Declared: 1}
+		}
+	})
+	kill(c.morning)
+	c.run(45 * time.Minute)
+	n.leaveFindable(provide(0))
 }

@@ -15,20 +15,31 @@ import (
 // Lost reports whether the peer may lack its community's records, and so never says that a key has nothing.
 func (p *Peer) Lost() bool { return p.repairer.Lost() && p.Role() != Client }
 
-// Missing returns the members whose silence keeps the peer in doubt.
-func (p *Peer) Missing() []identity.Key { return p.repairer.Missing() }
+// Missing returns the members whose silence keeps the peer in doubt, or makes its roll calls fail.
+func (p *Peer) Missing() []identity.Key {
+	missing := p.repairer.Missing()
+	if !p.rollCall.Hinders() {
+		return missing
+	}
+	for _, member := range p.repairer.Unaccounted() {
+		if !slices.Contains(missing, member) {
+			missing = append(missing, member)
+		}
+	}
+	return missing
+}
 
 // Forget takes the operator's word that a member and its disk are gone for good. The call ends once that is on disk.
 //
 // The peer's own key stands for its earlier store and all the members in that, so the community then begins here. That
-// ends a loss, at this peer and soon at all who have inherited it.
+// ends a loss, at this peer and soon at all who have inherited it. It also takes all who have lapsed off the roll.
 func (p *Peer) Forget(now time.Time, member identity.Key) Call {
 	c := p.open(now, wire.ForPublish)
 	var err error
 	if member != p.env.Self.Key {
-		err = p.repairer.Forget(member)
-	} else if p.Lost() {
-		p.repairer.Found()
+		err = p.forgetMember(member)
+	} else {
+		p.startAnew()
 	}
 	if err != nil {
 		p.calls.tell(c, Result{Err: fmt.Errorf("%w: %w", ErrInvalid, err)})
@@ -37,6 +48,22 @@ func (p *Peer) Forget(now time.Time, member identity.Key) Call {
 	}
 	p.env.RunDue()
 	return c.id
+}
+
+func (p *Peer) forgetMember(member identity.Key) error {
+	again := p.repairer.IsForgotten(member)
+	err := p.repairer.Forget(member)
+	if err == nil && !again {
+		p.rollCall.Forget(len(p.repairer.Unaccounted()))
+	}
+	return err
+}
+
+func (p *Peer) startAnew() {
+	if p.Lost() {
+		p.repairer.Found()
+	}
+	p.rollCall.ForgetAll()
 }
 
 // A start is what a peer knows of its identity and its disk, beside the entries.

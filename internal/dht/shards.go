@@ -41,16 +41,19 @@ func (p *Peer) ShardEntries() []Entry {
 }
 
 // Experience is what a peer has learned over time that makes it slower to say that a key has nothing: who lies.
+// It also has the roll, if an operator has lowered that.
 type Experience struct {
-	liars func(keyspace.Point) bool
+	liars    func(keyspace.Point) bool
+	declared uint32
 }
 
 // Experience returns the peer's, which any number of shards may share.
-func (p *Peer) Experience() Experience { return Experience{p.table.Liars()} }
+func (p *Peer) Experience() Experience { return Experience{p.table.Liars(), p.rollCall.Declared()} }
 
 // Inherit has a shard go by its parent's Experience. It must be called before the first search, and regularly after.
 func (p *Peer) Inherit(e Experience) {
 	p.table.Denounced = e.liars
+	p.rollCall.Follow(e.declared)
 }
 
 // newShard is New for a shard.

@@ -25,7 +25,7 @@ const (
 	drift = 1.0 / 32
 	// reviewGap is the least time between two calls that only serve to lower the roll.
 	reviewGap = 2 * time.Minute
-	// rollKey is on the shelf disk.Peers. It has the roll, and then the dates of its wait in Unix seconds.
+	// rollKey is on the shelf disk.Peers. It has the roll, and then the dates of its wait and of declared, in Unix seconds.
 	rollKey = "roll"
 )
 
@@ -35,6 +35,10 @@ type Roll struct {
 	Told func() float64
 	// Forgot reports whether the peer has lost records that it had signed for, and has yet to recover.
 	Forgot func() bool
+	// Forgotten returns how many members are still in the list, though the operator has said that they are gone.
+	Forgotten func() int
+	// Vouchers returns groups of peers, each of which has an honest one.
+	Vouchers func() [][]wire.Contact
 	// Save writes an entry to disk.
 	Save func(disk.Entry)
 
@@ -46,10 +50,12 @@ type Roll struct {
 	// until one has. seen is the same since the peer started or came back.
 	kept, seen float64
 	wait       wait
+	// declared is when an operator's word last lowered the roll, in Unix seconds. It is 0 after the longest lifetime.
+	declared int64
 	// written is the value on disk.
 	written string
-	// reviewed is when it last called the roll for the roll's own sake.
-	reviewed time.Time
+	// reviewed is when it last called the roll for the roll's own sake, and consulted when it last asked its Vouchers.
+	reviewed, consulted time.Time
 
 	// secret draws the panel of a large network.
 	secret  uint64
@@ -62,6 +68,7 @@ type Roll struct {
 func New(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Roll {
 	r := &Roll{
 		Told: func() float64 { return 0 }, Forgot: func() bool { return false }, Save: func(disk.Entry) {},
+		Forgotten: func() int { return 0 }, Vouchers: func() [][]wire.Contact { return nil },
 		env: e, ep: ep, members: members,
 	}
 	r.wake.Fire = r.advance
@@ -72,7 +79,9 @@ func New(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Roll {
 func (r *Roll) Ready() bool { return r.members.Knows(r.env.Self.Position) }
 
 // Pong returns the peer's answer to a roll call.
-func (r *Roll) Pong() *wire.Pong { return &wire.Pong{Forgot: r.Forgot(), Short: r.Short()} }
+func (r *Roll) Pong() *wire.Pong {
+	return &wire.Pong{Forgot: r.Forgot(), Short: r.Short(), Declared: r.Declared()}
+}
 
 // Assume gives the peer the roll that it would have some time after joining. It is for simulations.
 func (r *Roll) Assume() {
@@ -99,6 +108,12 @@ func (r *Roll) Tick() {
 	} else if agreed && r.wait.tick(now, r.env.Rules.MaxLifetime) {
 		r.lower()
 	}
+	if r.declared > 0 && r.env.Since(time.Unix(r.declared, 0)) > r.env.Rules.MaxLifetime {
+		r.declared = 0
+	}
+	if r.Short() && r.env.Since(r.consulted) >= reviewGap {
+		r.consult()
+	}
 	unsettled := r.kept == 0 || r.Short()
 	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
 		r.reviewed = r.env.Now()
@@ -115,7 +130,7 @@ func (r *Roll) Tick() {
 func (r *Roll) Entry() disk.Entry {
 	e := disk.Entry{Shelf: disk.Peers, Key: rollKey}
 	if r.kept > 0 || r.wait.began > 0 {
-		e.Value = fmt.Sprintf("%.0f %d %d", r.kept, r.wait.began, r.wait.last/waitStep*waitStep)
+		e.Value = fmt.Sprintf("%.0f %d %d %d", r.kept, r.wait.began, r.wait.last/waitStep*waitStep, r.declared)
 	}
 	return e
 }
@@ -123,12 +138,13 @@ func (r *Roll) Entry() disk.Entry {
 // Restore takes the entries of an earlier life, by key. listed is the size of the network in its lists, if it had been
 // introduced. That is the roll of a store from before there were rolls.
 func (r *Roll) Restore(saved map[string]string, listed float64) {
-	var kept, began, last uint32
-	if _, err := fmt.Sscan(saved[rollKey], &kept, &began, &last); err != nil {
+	var kept, began, last, declared uint32
+	if _, err := fmt.Sscan(saved[rollKey], &kept, &began, &last, &declared); err != nil {
 		r.kept = listed
 		return
 	}
-	r.kept, r.wait, r.written = float64(kept), wait{began: int64(began), last: int64(last)}, saved[rollKey]
+	r.kept, r.declared, r.written = float64(kept), int64(declared), saved[rollKey]
+	r.wait = wait{began: int64(began), last: int64(last)}
 }
 
 func (r *Roll) write() {
@@ -140,13 +156,24 @@ func (r *Roll) write() {
 
 // follow raises the roll to the list's size. It is for a complete list, since others can dictate the size until then.
 func (r *Roll) follow() {
-	r.seen = max(r.seen, r.members.Size())
+	r.seen = max(r.seen, r.listed())
 	if r.kept > 0 {
 		r.kept = max(r.kept, r.seen)
 	}
 }
 
-func (r *Roll) lower() { r.kept, r.seen, r.wait = r.members.Size(), r.members.Size(), wait{} }
+func (r *Roll) lower() { r.kept, r.seen, r.wait = r.listed(), r.listed(), wait{} }
+
+// listed returns the size of the list, without those whom the operator has taken off the roll.
+func (r *Roll) listed() float64 {
+	if r.declared == 0 {
+		return r.members.Size()
+	}
+	return max(r.members.Size()-float64(r.Forgotten()), 1)
+}
+
+// size returns the roll.
+func (r *Roll) size() float64 { return max(r.remembered(), r.seen) }
 
 // remembered returns the roll from before the peer started or came back.
 func (r *Roll) remembered() float64 {
@@ -157,7 +184,7 @@ func (r *Roll) remembered() float64 {
 }
 
 // Short reports whether the list lacks members of the roll, who may be beyond a partition.
-func (r *Roll) Short() bool { return r.members.Size() < (1-drift)*max(r.remembered(), r.seen) }
+func (r *Roll) Short() bool { return r.listed() < (1-drift)*r.size() }
 
 // needs returns the two ways to pass a bar: that more members answer than all, or more than sound who are not Short.
 //
