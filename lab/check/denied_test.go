@@ -77,6 +77,23 @@ func TestDenied(t *testing.T) {
 			s.finds(carol, 55, expiring(seq(2), 110))
 			s.cutOff(60, 8)
 		}),
+		"saved beyond a partition with over a fifth of attackers": missedAfter(func(s *story, _ *history.Publish) {
+			s.attackers(peers(60, 79)...)
+			s.cutOff(1, 32)
+		}),
+		"saved by as many of a large network as may be off": missedAfter(func(s *story, _ *history.Publish) {
+			s.partOf200(56)
+		}),
+		"the larger side has lapsed": func(s *story) {
+			s.saved(10, seq(1))
+			s.cutOff(1, 80)
+			s.finds(bob, 730)
+		},
+		"renewed beyond a partition": missedAfter(func(s *story, p *history.Publish) {
+			p.Renew, p.Record = true, expiring(p.Record, 50)
+			s.attackers(peers(60, 79)...)
+			s.cutOff(20, 30)
+		}),
 		"a short page": func(s *story) { s.finds(bob, 100, s.providers(3)[:1]...) },
 		"a walk that ends without an owner": func(s *story) {
 			all := s.queue(30)
@@ -123,23 +140,6 @@ func TestNotDenied(t *testing.T) {
 		})},
 		"the signers have lost their disks": {Apart{DeniedNoCopy: 1}, missedAfter(func(s *story, p *history.Publish) {
 			s.restarts(90, history.EmptyDisk, p.Signers...)
-		})},
-		"saved beyond a partition with over a fifth of attackers": {Apart{DeniedBeyondPartition: 1}, missedAfter(func(s *story, _ *history.Publish) {
-			s.attackers(peers(60, 79)...)
-			s.cutOff(1, 32)
-		})},
-		"saved by as many of a large network as may be off": {Apart{DeniedBeyondPartition: 1}, missedAfter(func(s *story, _ *history.Publish) {
-			s.partOf200(56)
-		})},
-		"the larger side has lapsed": {Apart{DeniedBeyondPartition: 1}, func(s *story) {
-			s.saved(10, seq(1))
-			s.cutOff(1, 80)
-			s.finds(bob, 730)
-		}},
-		"renewed beyond a partition": {Apart{DeniedBeyondPartition: 1}, missedAfter(func(s *story, p *history.Publish) {
-			p.Renew, p.Record = true, expiring(p.Record, 50)
-			s.attackers(peers(60, 79)...)
-			s.cutOff(20, 30)
 		})},
 	} {
 		t.Run(name, func(t *testing.T) {

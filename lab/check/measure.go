@@ -119,8 +119,6 @@ func (m *meter) addLookup(k *key, l *lookup) {
 	switch l.denialExcused {
 	case noCopy:
 		m.Apart.DeniedNoCopy++
-	case beyondPartition:
-		m.Apart.DeniedBeyondPartition++
 	case cached:
 		m.Apart.DeniedCached++
 	case noExcuse:

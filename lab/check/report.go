@@ -168,11 +168,10 @@ type Apart struct {
 	StaleExcused   int `json:"stale_excused"`
 	EarlyPublishes int `json:"early_publishes"` // Made before the measured time.
 	EarlyUnsaved   int `json:"early_unsaved"`
-	// These count the answers that would be denied, but that no honest copy was left, a partition hid the record,
-	// or it was under a minute old and its key was hot.
-	DeniedCached          int `json:"denied_cached"`
-	DeniedNoCopy          int `json:"denied_no_copy"`
-	DeniedBeyondPartition int `json:"denied_beyond_partition"`
+	// These count the answers that would be denied, but that no honest copy was left, or the record was under a
+	// minute old and its key was hot.
+	DeniedCached int `json:"denied_cached"`
+	DeniedNoCopy int `json:"denied_no_copy"`
 	// UnsavedLookups is the part of Absent that was for keys whose publishes had all failed.
 	UnsavedLookups int `json:"unsaved_lookups"`
 }

@@ -133,7 +133,6 @@ func (v *view) tabulate() {
 		tally{v.Apart.Interrupted, "interrupted"}, tally{v.Apart.FollowUps, "follow-ups"},
 		tally{v.Apart.StaleExcused, "stale but excused"}, tally{v.Apart.EarlyUnsaved, "early publishes not saved"},
 		tally{v.Apart.DeniedNoCopy, "denied with no honest copy left"},
-		tally{v.Apart.DeniedBeyondPartition, "denied beyond a partition"},
 		tally{v.Apart.DeniedCached, "denied by a hot key's caches in the first minute"},
 	))
 }

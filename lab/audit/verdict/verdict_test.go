@@ -87,7 +87,7 @@ func TestRules(t *testing.T) {
 		{"not found within a minute", Denied, func(y *story) { y.find(159) }},
 		{"not found after a minute", Denied, func(y *story) { y.find(162) }},
 		{"not found in a cut", Denied, func(y *story) { y.cut(150, 170, reader); y.find(162) }},
-		{"saved beyond a cut", "", func(y *story) { y.cut(90, 170, owner); y.find(162) }},
+		{"saved beyond a cut", Denied, func(y *story) { y.cut(90, 170, owner); y.find(162) }},
 		{"saved beyond a cut, on its larger side", Denied, func(y *story) { y.cut(90, 170, reader); y.find(162) }},
 		{"saved beyond a cut that is over", Denied, func(y *story) { y.cut(90, 161, reader); y.find(162) }},
 		{"not found with one signer left", Denied, func(y *story) { y.leave(105, 7); y.find(162) }},
