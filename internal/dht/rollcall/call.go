@@ -68,6 +68,10 @@ func (r *Roll) advance() {
 		return
 	}
 	r.follow()
+	if d := r.latest; d != nil && d.foundMany() {
+		d.asking.Close()
+		r.latest, r.setback = nil, nil
+	}
 	r.tell()
 	r.ask()
 }
@@ -146,6 +150,12 @@ func (r *Roll) begin() {
 	if r.latest != nil {
 		r.latest.asking.Close()
 	}
+	if r.setback != nil && !r.stands(r.setback) {
+		r.setback = nil
+	}
 	r.latest = r.newRound()
+	if r.setback != nil {
+		r.latest.scout(r.setback)
+	}
 	r.latest.goOn(true)
 }

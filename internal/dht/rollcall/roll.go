@@ -55,8 +55,11 @@ type Roll struct {
 	reviewed time.Time
 
 	// secret draws the panel of a large network.
-	secret  uint64
-	latest  *round
+	secret uint64
+	latest *round
+	// setback is the last failed round while it stands, and wasted is run up by all failed rounds.
+	setback *setback
+	wasted  timer.Bucket
 	waves   int
 	callers []*caller
 	wake    timer.Timer

@@ -193,3 +193,35 @@ func TestANewcomerDoesNotTakeASideForTheNetwork(t *testing.T) {
 		t.Error("it goes by a fifth of its link's members")
 	}
 }
+
+// callAgainAndAgain calls the roll every second for so long, and returns how many calls have passed.
+func (s *scene) callAgainAndAgain(d time.Duration) (passed int) {
+	for range d / time.Second {
+		s.Call(Call{Job: new(rpc.Job), Bar: ToDeny, Since: s.Now()}, func(p bool) {
+			if p {
+				passed++
+			}
+		})
+		s.Advance(time.Second)
+	}
+	return passed
+}
+
+func TestCallsThatGoOnFailingCostLittleAndPassOnceTheMembersAreBack(t *testing.T) {
+	for _, size := range []int{60, 3000} {
+		s := newScene(size)
+		s.Assume()
+		s.answer(size*2/5, wire.Pong{})
+		s.passes(ToDeny)
+		round := s.pings
+		s.callAgainAndAgain(30 * time.Second)
+		s.pings = 0
+		if passed := s.callAgainAndAgain(2 * time.Minute); passed > 0 || s.pings > 8*round {
+			t.Errorf("among %d, %d calls passed. One round took %d pings, and two minutes %d", size, passed, round, s.pings)
+		}
+		s.answer(size, wire.Pong{})
+		if s.Advance(rpc.ReplyWait + time.Second); !s.passes(ToDeny) {
+			t.Errorf("among %d, the first call after their return has failed", size)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type round struct {
 	// grown says that it also had new members.
 	retried, gained int
 	grown           bool
+	// scouting says that it only looks for members who were missing from a failed round.
+	scouting bool
 }
 
 // A member has a seat for each time that it was drawn.
@@ -80,7 +82,7 @@ func (d *round) goOn(hopeful bool) {
 	grows := hopeful && !d.everyone && d.seats < fullPanel
 	lossy := float64(d.gained) > lossyShare*float64(d.retried)
 	retries := d.waves < leastWaves || d.grown || lossy
-	if d.waves < mostWaves && (grows || retries) {
+	if !d.scouting && d.waves < mostWaves && (grows || retries) {
 		d.grown = grows
 		if grows {
 			d.grow(max(4*d.seats, firstPanel))
@@ -89,6 +91,9 @@ func (d *round) goOn(hopeful bool) {
 	}
 	if !d.asking.Waiting() {
 		d.ended = d.r.env.Now()
+		if !d.scouting {
+			d.r.noteFailure(d)
+		}
 		d.r.env.Reset(&d.r.wake, 0)
 	}
 }
