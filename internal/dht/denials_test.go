@@ -163,7 +163,7 @@ func TestACountFromBeforeAPartitionDoesNotVouchForALot(t *testing.T) {
 	w.part(members, cutOff, liars)
 	for range 5 {
 		var outcomes []bool
-		owner.publisher.Finder.CallRoll(new(rpc.Job), false, 0, func(passed bool) { outcomes = append(outcomes, passed) })
+		owner.publisher.Finder.CallRoll(new(rpc.Job), 0, 0, func(passed bool) { outcomes = append(outcomes, passed) })
 		if w.run(5 * time.Second); !slices.Equal(outcomes, []bool{false}) {
 			t.Fatalf("on a side of 42%%, a lot's roll call gave %v", outcomes)
 		}

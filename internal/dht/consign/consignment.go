@@ -197,14 +197,18 @@ func (c *consignment) next() {
 
 // callRoll ends the consignment, after one call for all of its records that may count as saved.
 func (c *consignment) callRoll() {
-	needed, prolongs := false, true
+	// It has asked no fair sample itself, so the polls decide whether renewals need the call.
+	needed, glance := false, 1.0
 	for i, item := range c.items {
 		if w := c.write(i); !w.Withdrawal && w.Verdict() == nil {
-			needed, prolongs = true, prolongs && item.Prolongs()
+			needed = true
+			if !item.Prolongs() {
+				glance = 0
+			}
 		}
 	}
 	if needed && !c.job.Over {
-		c.s.Finder.CallRoll(c.job, prolongs, 0, c.end)
+		c.s.Finder.CallRoll(c.job, glance, 0, c.end)
 	} else {
 		c.end(false)
 	}

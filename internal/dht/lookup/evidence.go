@@ -84,6 +84,8 @@ func (l *Lookup) evidence() evidence {
 			p.listed = d.isMember(p)
 		}
 	}
+	ordinary := e.whole && !e.empty && !e.crowded
+	e.roll.glanced = ordinary && l.glances(e.shareHeard())
 	for _, position := range a.shown {
 		if l.discredited(position) {
 			e.liars = append(e.liars, position)

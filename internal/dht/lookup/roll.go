@@ -19,6 +19,8 @@ type attendance struct {
 	// possible is false for a light client, which has no list to call. ready says that the list has come.
 	possible, ready bool
 	stage           stage
+	// glanced says that the page has records, and needs no roll call.
+	glanced bool
 }
 
 type stage uint8
@@ -34,10 +36,11 @@ const (
 )
 
 // CallRoll is for a writer that has its receipts. It tells done whether so many members answer from now on that no
-// reader beyond a partition will deny the record. One that only prolongs saved records is spared that, unless its
-// list is short of the roll. roundTrip is how long its signers have taken, if that is known.
-func (f Finder) CallRoll(job *rpc.Job, prolongs bool, roundTrip time.Duration, done func(passed bool)) {
-	if f.Roll == nil || (prolongs && !f.Roll.Short()) {
+// reader beyond a partition will deny the record. One that only prolongs saved records is spared that while
+// nothing hints at a partition. glance is then the share of the members whom it has heard, and otherwise 0.
+// roundTrip is how long its signers have taken, if that is known.
+func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, done func(passed bool)) {
+	if f.Roll == nil || f.Roll.SeemsWhole(glance) {
 		done(true)
 		return
 	}
@@ -51,14 +54,15 @@ func (e *evidence) mayBeSplit() bool {
 	if !e.roll.possible {
 		return e.shareThere() <= e.sampledBar()
 	}
-	return e.roll.stage != passed
+	return e.roll.stage != passed && !e.roll.glanced
 }
 
-// awaitsRoll reports whether a settled reader has yet to hear how the roll call has gone. A page with records does not
-// wait for a newcomer's list, and is returned with a cursor.
+// awaitsRoll reports whether a settled reader has yet to hear how the roll call has gone. A page with records waits
+// neither for a newcomer's list nor for a slow call, and is then returned with a cursor.
 func (e *evidence) awaitsRoll() bool {
 	open := e.roll.possible && e.roll.stage <= calling
-	return open && (e.empty || (e.whole && e.roll.ready))
+	prompt := e.roll.ready && e.age() < rpc.ReplyWait
+	return open && (e.empty || (e.whole && prompt && !e.roll.glanced))
 }
 
 // SkippedRoll reports whether l was judged as the lookup of a key with records, and a denial would have taken more.

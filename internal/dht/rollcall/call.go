@@ -87,7 +87,7 @@ func (r *Roll) ask() {
 	}
 	switch {
 	case len(served) > 0:
-		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.latest.passes(c.Call, -deviations) }))
+		r.latest.goOn(served)
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
 	case len(r.callers) > 0:
@@ -119,6 +119,7 @@ func (r *Roll) tell() {
 	for _, c := range slices.Clone(r.callers) {
 		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
 			r.drop(c)
+			r.failed = !passed
 			c.done(passed)
 		}
 	}
@@ -152,5 +153,5 @@ func (r *Roll) begin() {
 	if r.setback != nil {
 		r.latest.scout(r.setback)
 	}
-	r.latest.goOn(true)
+	r.latest.goOn(nil)
 }

@@ -66,6 +66,8 @@ type Roll struct {
 	waves   int
 	callers []*caller
 	wake    timer.Timer
+	// failed says that the latest call has.
+	failed bool
 }
 
 // New returns the Roll of a peer that has none yet.

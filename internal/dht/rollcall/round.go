@@ -3,6 +3,7 @@ package rollcall
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
@@ -12,10 +13,10 @@ import (
 
 const (
 	// A large network is called through a panel. That has firstPanel seats, which settles most calls on an ordinary
-	// day, and grows fourfold up to fullPanel while the outcome is in doubt.
+	// day, and grows up to fullPanel while the outcome is in doubt.
 	firstPanel, fullPanel = 64, 1024
 	// deviations is by how many standard deviations a panel must clear a bar.
-	deviations = 3
+	deviations = 3.0
 	// A call fails only after leastWaves of pings. They go on up to mostWaves while over lossyShare of the silent answer.
 	leastWaves, mostWaves, lossyShare = 3, 6, 0.15
 )
@@ -45,6 +46,8 @@ type round struct {
 	grown           bool
 	// scouting says that it only looks for members who were missing from a failed round.
 	scouting bool
+	// wave has those whom the latest asked, in order.
+	wave []*member
 }
 
 // A tally has the seats of some members, and of those among them who are not short of their own rolls.
@@ -88,20 +91,28 @@ func (d *round) clears(seats int, bar, margin float64) bool {
 	return float64(seats)*d.size > bar*float64(d.seats)
 }
 
-// goOn sends the next wave once the last has had its time, or ends the round. hopeful says that more seats may help.
-func (d *round) goOn(hopeful bool) {
+// goOn sends the next wave once the last has had its time, or ends the round.
+func (d *round) goOn(served []*caller) {
 	if d.asking.Waiting() {
 		return
 	}
 	// The roll rises with the list, so those who have joined meanwhile must be called too.
 	joined := d.everyone && d.r.members.Size() > d.size
-	grows := joined || (hopeful && !d.everyone && d.seats < fullPanel)
-	lossy := float64(d.gained) > lossyShare*float64(d.retried)
+	lossy := d.overflowed() || float64(d.gained) > lossyShare*float64(d.retried)
+	passWith := func(margin float64) bool {
+		return slices.ContainsFunc(served, func(c *caller) bool { return d.passes(c.Call, margin) })
+	}
+	mayGrow := !d.everyone && d.seats < fullPanel && !d.overflowed()
+	grows := joined || d.waves == 0 || (mayGrow && passWith(-deviations))
 	retries := d.waves < leastWaves || d.grown || lossy
 	if !d.scouting && d.waves < mostWaves && (grows || retries) {
 		d.grown = grows
 		if grows {
-			d.grow(max(4*d.seats, firstPanel))
+			growth := 4
+			if passWith(deviations / 2) {
+				growth = 2 // The late and the lost will make up the rest.
+			}
+			d.grow(min(max(growth*d.seats, firstPanel), fullPanel))
 		}
 		d.ping()
 	}
@@ -112,6 +123,21 @@ func (d *round) goOn(hopeful bool) {
 		}
 		d.r.env.Reset(&d.r.wake, 0)
 	}
+}
+
+// overflowed reports whether the peer's own uplink seems to have dropped the end of the latest wave.
+func (d *round) overflowed() bool {
+	third := len(d.wave) / 3
+	replied := func(members []*member) (n int) {
+		for _, p := range members {
+			if p.replied {
+				n++
+			}
+		}
+		return n
+	}
+	first, last := replied(d.wave[:third]), replied(d.wave[len(d.wave)-third:])
+	return first > 2*last+2
 }
 
 // grow gives the panel so many seats, or calls everyone if they are not many more. A crowd of placed IDs weighs only as
@@ -167,6 +193,7 @@ func (d *round) dice() *rand.Rand {
 func (d *round) ping() {
 	ep := d.r.ep
 	d.r.waves++
+	d.wave = nil
 	d.waves, d.retried, d.gained = d.waves+1, 0, 0
 	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)
 	for _, p := range d.called {
@@ -181,6 +208,7 @@ func (d *round) ping() {
 		case again:
 			d.retried++
 		}
+		d.wave = append(d.wave, p)
 		d.asking.Ask(p.Contact, &wire.Ping{}, wait, func(reply *wire.Packet, _ bool) {
 			if !p.replied && again {
 				d.gained++

@@ -33,7 +33,7 @@ type setback struct {
 func (r *Roll) noteFailure(d *round) {
 	s := &setback{round: *d}
 	for _, p := range d.called {
-		if !p.counts {
+		if !p.there || p.forgot {
 			s.missing = append(s.missing, p.Position)
 		}
 	}
@@ -47,9 +47,8 @@ func (r *Roll) noteFailure(d *round) {
 func (r *Roll) stands(s *setback) bool {
 	now, d := r.env.Now(), &s.round
 	mayPass := func(c *caller) bool {
-		all, sound := r.needs(c.Bar)
 		waitsLonger := c.Until.Sub(now) > rpc.ReplyWait/2
-		return waitsLonger || d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations)
+		return waitsLonger || d.passes(c.Call, deviations)
 	}
 	resized := math.Abs(r.members.Size()-d.size) > drift*d.size
 	return now.Before(s.until) && !resized && !slices.ContainsFunc(r.callers, mayPass)
@@ -74,7 +73,7 @@ func (d *round) foundMany() bool {
 	}
 	back := 0.0
 	for _, p := range d.called {
-		if p.counts {
+		if p.there && !p.forgot {
 			back++
 		}
 	}
