@@ -42,7 +42,7 @@ func (f Finder) CallRoll(job *rpc.Job, prolongs bool, roundTrip time.Duration, d
 		return
 	}
 	now := f.Env.Now()
-	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
+	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2), Writes: true}
 	f.Roll.Call(call, done)
 }
 

@@ -20,6 +20,8 @@ type Call struct {
 	Since time.Time
 	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
 	Until time.Time
+	// Writes is set for a writer. Members who have lost records count for it, since they keep what they get from now on.
+	Writes bool
 }
 
 type caller struct {
@@ -80,7 +82,7 @@ func (r *Roll) ask() {
 	}
 	switch {
 	case len(served) > 0:
-		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.Bar) }))
+		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c) }))
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
 	case len(r.callers) > 0:
@@ -125,7 +127,7 @@ func (r *Roll) outcome(c *caller) (passed, clear bool) {
 		return true, true
 	case d == nil:
 		return false, false
-	case d.clears(d.heard, all, deviations) || d.clears(d.sound, sound, deviations):
+	case d.clears(d.heardBy(c), all, deviations) || d.clears(d.sound, sound, deviations):
 		return true, !d.began.Before(c.Since)
 	}
 	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
@@ -135,10 +137,10 @@ func (r *Roll) outcome(c *caller) (passed, clear bool) {
 }
 
 // mayPass reports whether a larger panel could clear a bar that the latest round has not.
-func (r *Roll) mayPass(bar Bar) bool {
-	all, sound := r.needs(bar)
+func (r *Roll) mayPass(c *caller) bool {
+	all, sound := r.needs(c.Bar)
 	d := r.latest
-	return d.clears(d.heard, all, -deviations) || d.clears(d.sound, sound, -deviations)
+	return d.clears(d.heardBy(c), all, -deviations) || d.clears(d.sound, sound, -deviations)
 }
 
 // begin starts a round. That is only when the last has served its callers, which bounds the pings of a busy peer.

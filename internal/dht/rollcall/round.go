@@ -51,6 +51,8 @@ type member struct {
 	asked, replied bool
 	// counts and sound are as in a round.
 	counts, sound bool
+	// forgot says that it has answered, and has lost records.
+	forgot bool
 }
 
 func (r *Roll) newRound() *round {
@@ -178,6 +180,7 @@ func (d *round) hear(p *member, reply wire.Body) {
 	switch m := reply.(type) {
 	case *wire.Pong:
 		p.counts, p.sound = !m.Forgot, !m.Forgot && !m.Short
+		p.forgot = m.Forgot
 	case *wire.Refusal:
 		p.counts = m.Reason == wire.Busy
 	default:
@@ -193,4 +196,15 @@ func (d *round) count(p *member) {
 	if p.sound {
 		d.sound += p.seats
 	}
+}
+
+// heardBy returns how many seats count for a caller.
+func (d *round) heardBy(c *caller) int {
+	heard := d.heard
+	for i := 0; c.Writes && i < len(d.called); i++ {
+		if p := d.called[i]; p.forgot {
+			heard += p.seats
+		}
+	}
+	return heard
 }
