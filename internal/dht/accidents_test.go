@@ -229,7 +229,7 @@ func TestASmallPartitionHealsHoweverLongItWas(t *testing.T) {
 	left, right := w.nodes[:10], w.nodes[10:]
 	w.cut(func(a, b *node) bool { return slices.Contains(left, a) && slices.Contains(right, b) })
 	w.run(90 * time.Minute)
-	saved := []record.Record{left[1].save(provide(0)), right[1].save(provide(1))}
+	saved := []record.Record{left[1].leaveFindable(provide(0)), right[1].leaveFindable(provide(1))}
 	left[1].kill()
 	right[1].kill()
 	w.tap = nil

@@ -88,6 +88,10 @@ func TestAMemberThatCatchesUpAndHasNothingMoreLeavesAPageWhole(t *testing.T) {
 		t.Errorf("while the dead were listed, it gave %d records, the cursor %v and error %v", len(r.Records), r.Next, r.Err)
 	}
 	d.run(40 * time.Minute)
+	if r := d.reader.find(content(0)); len(r.Records) == 1 && r.Next.After == 0 {
+		t.Error("a page is whole while the dead are on the roll")
+	}
+	d.letRollsFall()
 	d.repeat(50*time.Millisecond, newcomer.repairer.FallBehind)
 	if r := d.reader.find(content(0)); len(r.Records) != 1 || r.Next.After != 0 {
 		t.Errorf("the lookup gave %d records, the cursor %v and error %v", len(r.Records), r.Next, r.Err)

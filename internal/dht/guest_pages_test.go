@@ -11,7 +11,7 @@ import (
 )
 
 // A verifying client cannot use a gateway's page that is short as network_split.
-func TestAGuestsPageIsNotCutShortByAChanceSampleOfTheDead(t *testing.T) {
+func TestNoPageIsCutShortByAChanceSampleOfTheDead(t *testing.T) {
 	t.Parallel()
 	const members, dead, readers = 250, 12, 20
 	w := newPublicWorld(t, members, nil)
@@ -31,8 +31,8 @@ func TestAGuestsPageIsNotCutShortByAChanceSampleOfTheDead(t *testing.T) {
 		}
 		return pages
 	}
-	if cutShort(w.nodes[100:][:readers], false) == 0 {
-		t.Fatal("no sample shows a fall, so the test shows nothing")
+	if pages := cutShort(w.nodes[100:][:readers], false); pages > 0 {
+		t.Errorf("%d of %d members' own pages are cut short", pages, readers)
 	}
 	if pages := cutShort(w.nodes[200:][:readers], true); pages > 0 {
 		t.Errorf("%d of %d guests' pages are cut short", pages, readers)

@@ -13,8 +13,9 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// Each of these tests plays two histories that look alike to the members who are on, and docs/limits.md has a row for
-// each. In one the first key was saved with members who are now off. In the other it never was, and they have left for good.
+// Each of these tests plays two histories that look alike to the members who are on. In one the first key was published
+// to members who are now off. In the other it never was, and they have left for good. Where it was called saved,
+// docs/limits/lookups.md has a row. In the rest the roll call has kept that word back, so either answer is right.
 
 // An ending is how a history leaves a reader.
 type ending struct {
@@ -68,18 +69,20 @@ func (w *world) meanwhile(d time.Duration, saves bool, f func()) {
 }
 
 // saveWithNewcomers has a member save the first key with so many who have just joined. They then go off together.
-func (n *node) saveWithNewcomers(newcomers int) (e ending) {
+func (n *node) saveWithNewcomers(newcomers int) ending { return n.withNewcomers(newcomers, n.save) }
+
+func (n *node) withNewcomers(newcomers int, publish func(Intent) record.Record) (e ending) {
 	e.holders = []*node{n}
 	for range newcomers {
 		e.holders = append(e.holders, n.w.add().startWith(n.contact))
 	}
 	n.w.run(5 * time.Minute)
-	e.saved = n.save(lasting(0, 1))
+	e.saved = publish(lasting(0, 1))
 	kill(e.holders)
 	return e
 }
 
-func TestOneWhoHasSavedWithNewcomersWhileAllWereOffLooksLikeOneWhoHasLeft(t *testing.T) {
+func TestOneMemberAndTwelveNewcomersSaveNothingWhileAllOthersAreOff(t *testing.T) {
 	t.Parallel()
 	for _, night := range []time.Duration{time.Minute, 9 * time.Hour} {
 		lookAlike(t, true, func(saves bool) (e ending) {
@@ -87,7 +90,7 @@ func TestOneWhoHasSavedWithNewcomersWhileAllWereOffLooksLikeOneWhoHasLeft(t *tes
 			w.run(30 * time.Minute)
 			c, host := club{w, nil, w.nodes[:9:9]}, w.nodes[9]
 			kill(c.morning)
-			w.meanwhile(6*time.Minute, saves, func() { e = host.saveWithNewcomers(12) })
+			w.meanwhile(6*time.Minute, saves, func() { e = host.withNewcomers(12, host.leaveFindable) })
 			c.switchTo(c.morning, night)
 			e.reader = c.morning[1]
 			return e
@@ -96,23 +99,31 @@ func TestOneWhoHasSavedWithNewcomersWhileAllWereOffLooksLikeOneWhoHasLeft(t *tes
 }
 
 // This is the least that it takes: the evening's shift is one short of a quorum, until someone joins it.
-func TestAShiftOfSevenThatHasSavedWithOneNewcomerLooksLikeSevenWhoHaveLeft(t *testing.T) {
+func TestAShiftOfSevenSavesWithOneNewcomerOnlyOnceItsRollHasFallen(t *testing.T) {
 	t.Parallel()
-	lookAlike(t, true, func(saves bool) (e ending) {
-		w := newWorld(t, 20)
-		c := club{w, w.nodes[:7:7], w.nodes[7:20:20]}
-		c.switchTo(nil, time.Hour)
-		w.meanwhile(time.Hour, saves, func() {
-			c.switchOn(c.evening)
-			e = c.evening[1].saveWithNewcomers(1)
+	for _, fallen := range []bool{false, true} {
+		lookAlike(t, true, func(saves bool) (e ending) {
+			w := newWorld(t, 20)
+			c := club{w, w.nodes[:7:7], w.nodes[7:20:20]}
+			owner := c.evening[1]
+			publish := owner.leaveFindable
+			if fallen {
+				w.letRollsFall()
+				publish = owner.save
+			}
+			c.switchTo(nil, time.Hour)
+			w.meanwhile(time.Hour, saves, func() {
+				c.switchOn(c.evening)
+				e = owner.withNewcomers(1, publish)
+			})
+			c.switchTo(c.morning, time.Hour)
+			e.reader = c.morning[1]
+			return e
 		})
-		c.switchTo(c.morning, time.Hour)
-		e.reader = c.morning[1]
-		return e
-	})
+	}
 }
 
-func TestFourWhoHaveSavedWithFourLiarsWhoSayTheyWereOffLookLikeFourWhoHaveLeft(t *testing.T) {
+func TestFourAndFourLiarsWhoSayTheyWereOffSaveNothing(t *testing.T) {
 	t.Parallel()
 	lookAlike(t, true, func(saves bool) ending {
 		w := newWorld(t, 20)
@@ -125,7 +136,7 @@ func TestFourWhoHaveSavedWithFourLiarsWhoSayTheyWereOffLookLikeFourWhoHaveLeft(t
 				before = append(before, maps.Clone(n.saved))
 			}
 			c.switchOn(c.evening)
-			e.saved = w.nodes[1].save(lasting(0, 1))
+			e.saved = w.nodes[1].leaveFindable(lasting(0, 1))
 			kill(c.evening)
 			for i, n := range liars {
 				n.saved = before[i]
@@ -157,11 +168,11 @@ func TestMembersOnDiskImagesOfAMinuteAgoLookLikeMembersAfterAPowerCut(t *testing
 }
 
 // Nobody lies and nobody is new. Under churn some 8 have always lapsed, or are about to, when the power is cut.
-func TestAShiftThatHasSavedWhileTheRestWereOffForMinutesLooksLikeLeaversAfterAPowerCut(t *testing.T) {
+func TestAShiftSavesNothingWhileTheRestAreOffForMinutesAndTheyDenyNothing(t *testing.T) {
 	t.Parallel()
 	// The shift lapses after the absence, or has done so before it.
 	for _, wait := range [][2]time.Duration{{0, 35 * time.Minute}, {35 * time.Minute, 0}} {
-		lookAlike(t, true, func(saves bool) ending {
+		lookAlike(t, false, func(saves bool) ending {
 			w := newWorld(t, 14)
 			c := club{w, w.nodes[:8:8], w.nodes[8:14:14]}
 			e := ending{reader: c.morning[1], holders: c.evening}
@@ -170,7 +181,7 @@ func TestAShiftThatHasSavedWhileTheRestWereOffForMinutesLooksLikeLeaversAfterAPo
 			c.switchTo(nil, 0)
 			w.meanwhile(4*time.Minute, saves, func() {
 				c.switchOn(c.evening)
-				e.saved = c.evening[1].save(lasting(0, 1))
+				e.saved = c.evening[1].leaveFindable(lasting(0, 1))
 			})
 			c.switchTo(c.morning, 0)
 			w.run(wait[1])
@@ -240,7 +251,7 @@ func TestTwoLiarsWhoFollowALostFounderLookLikeItsTwoFriends(t *testing.T) {
 	})
 }
 
-func TestAFifthOfLiarsBesideASmallerShiftLookLikeAFifthWhoStayedOn(t *testing.T) {
+func TestASmallShiftSavesNothingThatAFifthOfLiarsCouldThenDeny(t *testing.T) {
 	t.Parallel()
 	lookAlike(t, true, func(saves bool) ending {
 		w := newWorld(t, 45)
@@ -250,7 +261,7 @@ func TestAFifthOfLiarsBesideASmallerShiftLookLikeAFifthWhoStayedOn(t *testing.T)
 		w.meanwhile(46*time.Minute, saves, func() {
 			kill(fifth)
 			w.run(45 * time.Minute)
-			e.saved = shift[1].save(lasting(0, 1))
+			e.saved = shift[1].leaveFindable(lasting(0, 1))
 			w.rewrite(fifth, vouch)
 		})
 		kill(shift)
@@ -289,8 +300,8 @@ func TestALastHolderThatIsOffLooksLikeALeaverToAHomeOnBackups(t *testing.T) {
 	})
 }
 
-// So it is here, since a whole shift may have saved anything.
-func TestAFifthWhoStayedOnLookLikeAFifthOfLiarsBesideALargerShift(t *testing.T) {
+// So it is here, since a whole shift may have any record.
+func TestAFifthOfLiarsCannotHaveALargerShiftsFindableRecordDenied(t *testing.T) {
 	t.Parallel()
 	lookAlike(t, false, func(saves bool) ending {
 		w := newWorld(t, 20)
@@ -299,7 +310,7 @@ func TestAFifthWhoStayedOnLookLikeAFifthOfLiarsBesideALargerShift(t *testing.T) 
 		kill(morning)
 		w.meanwhile(time.Minute, saves, func() {
 			kill(fifth)
-			e.saved = shift[1].save(lasting(0, 1))
+			e.saved = shift[1].leaveFindable(lasting(0, 1))
 			w.rewrite(fifth, vouch)
 		})
 		kill(shift)
@@ -314,13 +325,14 @@ func TestAFifthWhoStayedOnLookLikeAFifthOfLiarsBesideALargerShift(t *testing.T) 
 	})
 }
 
-// So it is on most evenings in a club of 30, of whom three in ten stay off.
+// So it is on most evenings in a club of 30, of whom three in ten stay off. Their rolls may have fallen.
 func TestEightWhoStayOffOneEveningLookLikeEightWhoHaveSavedInTheAfternoon(t *testing.T) {
 	t.Parallel()
 	lookAlike(t, false, func(saves bool) ending {
 		w := newWorld(t, 20)
 		c := club{w, w.nodes[:8:8], w.nodes[8:20:20]}
 		e := ending{reader: c.morning[2], holders: c.evening}
+		w.letRollsFall()
 		evening := w.now.Add(6 * time.Hour)
 		if c.switchTo(nil, 3*time.Hour); saves {
 			c.switchOn(c.evening)

@@ -63,12 +63,36 @@ func (c club) expectUnsettled(readers []*node, key record.Key, shown ...record.R
 	}
 }
 
+// Neither shift is over three fifths of the roll.
+func TestAShiftFindsItsRecordsAndNeitherSavesNorDeniesUntilMoreAreOn(t *testing.T) {
+	t.Parallel()
+	c := newClub(t)
+	owner := c.evening[1]
+	c.switchTo(c.evening, 2*time.Hour)
+	findable := owner.leaveFindable(lasting(0, 1))
+	if r := c.evening[2].find(content(0)); !slices.Contains(slices.Concat(r.Records, r.Unconfirmed), findable) {
+		t.Errorf("the evening's members are not shown the record: %v", r.Err)
+	}
+	c.expectUnsettled(c.evening[:3], content(1))
+	c.switchTo(c.morning, 9*time.Hour)
+	c.expectUnsettled(c.morning[:3], content(0))
+	c.switchOn(c.evening[:4])
+	c.run(10 * time.Minute)
+	o, _ := owner.Owns(content(0))
+	if !o.Saved {
+		t.Fatalf("with 15 of 20 on, the record is not saved: %v", o.Err)
+	}
+	c.morning[1].expect(content(0), o.Record)
+	c.morning[1].expect(content(1))
+}
+
 func TestTheMorningsMembersDenyNothingThatTheEveningsHaveSaved(t *testing.T) {
 	t.Parallel()
 	for _, night := range []time.Duration{5 * time.Minute, 9 * time.Hour} {
 		t.Run(night.String(), func(t *testing.T) {
 			t.Parallel()
 			c := newClub(t)
+			c.letRollsFall()
 			owner := c.evening[1]
 			first, ofTheMorning := owner.save(lasting(0, 1)), c.morning[1].save(lasting(2, 1))
 			c.switchTo(c.evening, 2*time.Hour)
@@ -99,6 +123,7 @@ func TestTheMorningsMembersDenyNothingThatTheEveningsHaveSaved(t *testing.T) {
 func TestMembersWhoWereSuspendedDenyNothingThatTheOthersHaveSaved(t *testing.T) {
 	t.Parallel()
 	c := newClub(t)
+	c.letRollsFall()
 	for _, n := range c.morning {
 		n.stop()
 		n.monotonic = true
@@ -135,6 +160,7 @@ func (n *node) joinAndSave(through *node, in Intent) record.Record {
 func TestTheEveningsMembersDenyNothingThatTheNextMorningsHaveSaved(t *testing.T) {
 	t.Parallel()
 	c := newClub(t)
+	c.letRollsFall()
 	for _, n := range c.morning {
 		n.stop()
 	}
@@ -149,6 +175,7 @@ func TestTheEveningsMembersDenyNothingThatTheNextMorningsHaveSaved(t *testing.T)
 func TestNewcomersShareTheDoubtOfTheMorningsMembersUntilTheEveningsAreBack(t *testing.T) {
 	t.Parallel()
 	c := newClub(t)
+	c.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	saved := c.evening[1].save(lasting(0, 1))
 	c.switchTo(c.morning, 9*time.Hour)
@@ -176,6 +203,7 @@ func TestAMemberWhoNeverMetTheEveningsMembersEndsNoDoubt(t *testing.T) {
 	}
 	w.run(time.Hour)
 	c := club{w, w.nodes[11:], w.nodes[:10]}
+	c.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	c.evening[1].save(lasting(0, 1))
 	c.switchTo(c.morning, 9*time.Hour)
@@ -208,6 +236,7 @@ func TestOneMemberThatIsAlwaysOnSettlesTheRecordsOfAClub(t *testing.T) {
 	t.Parallel()
 	for _, withClient := range []bool{true, false} {
 		c := newClub(t)
+		c.letRollsFall()
 		if withClient {
 			c.addBehindNAT()
 		}

@@ -98,7 +98,7 @@ func TestAFewLapsedLiarsDoNotKeepAPeerFromSigningForLong(t *testing.T) {
 	n.stop()
 	n.start()
 	w.run(3 * time.Minute)
-	n.save(provide(0))
+	n.leaveFindable(provide(0))
 }
 
 // All were off for longer than an announcement lives. Some machines have no clock of their own, and go on where they stopped.
@@ -116,7 +116,7 @@ func TestMembersWithTheRightTimeSoonOutvoteFewerWithStaleClocksThoughMostAreOff(
 			n.start()
 		}
 		w.run(150 * time.Second)
-		right[0].save(provide(0))
+		right[0].leaveFindable(provide(0))
 		for range 6 {
 			for _, n := range right {
 				n.expect(content(0), right[0].publisher.Latest(content(0)))

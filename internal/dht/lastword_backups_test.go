@@ -337,7 +337,7 @@ func TestAFailedCallForOnceAtTheLastOfAFewMembersLeavesALaterUpdate(t *testing.T
 	s.settles(3*time.Minute, 2)
 }
 
-func TestARestartedSurvivorSavesOffersForOnceAmongEight(t *testing.T) {
+func TestARestartedSurvivorLeavesOffersForOnceWithAllOfEight(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 22)
 	owner := w.nodes[1]
@@ -346,6 +346,9 @@ func TestARestartedSurvivorSavesOffersForOnceAmongEight(t *testing.T) {
 	kill(w.nodes[8:])
 	w.run(2 * time.Minute)
 	for i := range 12 {
-		owner.save(provide(i))
+		r := owner.leaveFindable(provide(i))
+		if slices.ContainsFunc(w.nodes[:8], func(n *node) bool { return !n.has(r) }) {
+			t.Errorf("one of the eight lacks offer %d", i)
+		}
 	}
 }

@@ -315,7 +315,11 @@ func TestAProgramOnAnOldDiskDoesNotUndoWhatTheUserHasSaidSince(t *testing.T) {
 				s.run(soon)
 				backup := s.owner.backup()
 				s.cut(func(a, b *node) bool { return apart && sideOf(a, true) != sideOf(b, true) })
-				s.owner.save(c.since)
+				if apart {
+					s.owner.sayOutnumbered(c.since)
+				} else {
+					s.owner.save(c.since)
+				}
 				s.cut(func(a, b *node) bool { return apart && sideOf(a, false) != sideOf(b, false) })
 				s.owner.restartOn(backup)
 				s.owner.lease(content(0), record.Tracker, slices.Clone(c.leases)...)

@@ -241,12 +241,12 @@ func TestALightClientWithoutACountWaitsForEachPeerThatItWasGiven(t *testing.T) {
 
 func TestALightClientBesideItsInviterOnTheSmallSideOfAPartitionDeniesNothing(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 20)
+	w := newWorld(t, 21)
 	large := slices.Clone(w.nodes[8:])
 	w.cut(func(a, b *node) bool { return slices.Contains(large, a) != slices.Contains(large, b) })
 	w.run(time.Minute)
 	large[0].save(renewed(0))
-	if r := w.lightClient(20, w.nodes[:7], w.nodes[0])().find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
+	if r := w.lightClient(21, w.nodes[:7], w.nodes[0])().find(content(0)); !errors.Is(r.Err, ErrTimedOut) {
 		t.Errorf("a lookup of a saved key gave %v", r.Err)
 	}
 }

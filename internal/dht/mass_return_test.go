@@ -150,7 +150,7 @@ func TestEachOfEightWhoAreMissingAfterAPowerCutIsCounted(t *testing.T) {
 		}
 	}
 	kill(c.morning)
-	c.evening[1].save(lasting(0, 1))
+	c.evening[1].leaveFindable(lasting(0, 1))
 	kill(c.evening)
 	w.run(first.Add(membership.Lifetime - 3*time.Second).Sub(w.now))
 	for _, n := range c.morning {

@@ -297,9 +297,8 @@ func TestSybilsWhoHoldBackGossipDoNotKeepANewcomerGuessing(t *testing.T) {
 	}
 }
 
-// Two histories look alike to a peer that has no new link. Either it is cut off from all but the Sybils, as here, or most of
-// its community have switched off for the night, and the eight are honest. The second must work, so the eight are
-// believed for as long as nobody else is in reach. The peer must not stay among them once somebody is.
+// The eight are a fifth of the roll, so the peer denies nothing on their word. It must not stay among them once somebody
+// else is in reach.
 func TestAPeerThatReturnsToOnlySybilsFindsItsWayBackWithinAMinute(t *testing.T) {
 	t.Parallel()
 	d := newDesert(t)
@@ -318,8 +317,8 @@ func TestAPeerThatReturnsToOnlySybilsFindsItsWayBackWithinAMinute(t *testing.T) 
 	})
 	d.reader.start()
 	d.run(5 * time.Minute)
-	if r := d.reader.find(content(1)); !errors.Is(r.Err, ErrNotFound) {
-		t.Errorf("a lookup among the eight gave %v, so a community of eight could not work", r.Err)
+	if r := d.reader.find(content(1)); !errors.Is(r.Err, ErrTimedOut) {
+		t.Errorf("a lookup among the eight gave %v", r.Err)
 	}
 	d.reader.lets = behindNAT
 	d.run(time.Minute)

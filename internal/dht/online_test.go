@@ -340,8 +340,9 @@ func TestHalfOfANetworkThatStopsIsOffline(t *testing.T) {
 
 // In one history four fifths of the members have stopped. In the other they run, the reader's datagrams to
 // them are lost, and the few who answer are Sybils who deny an owner. The reader hears the same, and the second
-// history forbids "offline". So an owner is unknown while most of its witnesses are silent, and offline once they lapse.
-func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testing.T) {
+// history forbids "offline". So an owner is unknown while most of its witnesses are silent, and offline once they are
+// off the roll.
+func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownWhileThoseAreOnTheRoll(t *testing.T) {
 	t.Parallel()
 	// A member's first announcement is dated when its next epoch begins, which is at most this long after it has joined.
 	const epoch = membership.RenewalPeriod / 2
@@ -365,10 +366,15 @@ func TestOwnersWhoStopWithMostOfTheirWitnessesAreUnknownUntilThoseLapse(t *testi
 				if _, listed := w.nodes[0].listed(n); listed {
 					t.Error("a member is listed beyond the lifetime of its announcement")
 				}
+				if got := w.nodes[0].check(n); got != presence.Unknown {
+					t.Errorf("while its witnesses are on the roll the state is %d", got)
+				}
 			}
+			w.letRollsFall()
+			w.run(time.Minute)
 			for _, n := range stopped {
 				if got := w.nodes[0].check(n); got != presence.Gone {
-					t.Errorf("once its witnesses have lapsed the state is %d", got)
+					t.Errorf("once its witnesses are off the roll the state is %d", got)
 				}
 			}
 		})

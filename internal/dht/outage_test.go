@@ -137,8 +137,8 @@ func TestAListThatIsGivenAgainWhileTheHoldersAreAwayOutranksAForgottenWithdrawal
 	reader.expect(content(0), o.Record)
 }
 
-// reinstalledOnTheOtherSide has an owner whose clock is fast save an offer in one half of a network. It comes back in
-// the other half with the right time and without its disk, and saves then. It returns the owner, with the network still apart.
+// reinstalledOnTheOtherSide has an owner whose clock is fast leave an offer in one half of a network. It comes back in
+// the other half with the right time and without its disk, and says then. It returns the owner, with the network still apart.
 // ran is how long the owner had been up with that clock.
 func reinstalledOnTheOtherSide(t *testing.T, ran time.Duration, then Intent) *node {
 	return backOnTheOtherSide(t, ran, then, false)
@@ -156,13 +156,13 @@ func backOnTheOtherSide(t *testing.T, ran time.Duration, then Intent, fromBackup
 	owner.start()
 	w.run(ran)
 	w.cut(func(a, b *node) bool { return slices.Contains(first, a) != slices.Contains(first, b) })
-	owner.save(offerAt(0, elsewhere, 1))
+	owner.leaveFindable(offerAt(0, elsewhere, 1))
 	owner.kill()
 	first = slices.DeleteFunc(first, func(n *node) bool { return n == owner })
 	owner.offset, owner.saved = 0, disk
 	owner.start()
 	w.run(20 * time.Second)
-	owner.save(then)
+	owner.sayOutnumbered(then)
 	return owner
 }
 
@@ -223,7 +223,7 @@ func TestAWordThatWasNumberedTooLowIsSignedAgainOnceTheHoldersAreBack(t *testing
 			n.server.Hold(&wire.Store{Record: forgotten}, w.pointOf(content(0)), wire.Contact{})
 		}
 		w.run(time.Minute)
-		if owner.save(last).Supersedes(forgotten) {
+		if owner.sayOutnumbered(last).Supersedes(forgotten) {
 			t.Fatal("it has heard of the earlier offer")
 		}
 		if w.healFor(time.Minute); last.Withdraw {
@@ -241,7 +241,7 @@ func TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed(t
 	owner.save(renewed(0))
 	backup := owner.backup()
 	w.cut(func(a, b *node) bool { return slices.Contains(night, a) != slices.Contains(night, b) })
-	owner.save(withdrawal(0))
+	owner.sayOutnumbered(withdrawal(0))
 	owner.kill()
 	w.run(time.Hour)
 	w.cut(func(a, b *node) bool { return slices.Contains(day, a) != slices.Contains(day, b) })
@@ -249,8 +249,8 @@ func TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed(t
 	owner.handOver(renewed(0))
 	w.run(2 * time.Minute)
 	o, _ := owner.Owns(content(0))
-	if !o.Saved {
-		t.Fatalf("it is not saved: %v", o.Err)
+	if o.Saved || !errors.Is(o.Err, ErrFewHolders) {
+		t.Fatalf("half of the members have not signed for it, or have saved it: %v", o.Err)
 	}
 	owner.stop()
 	w.healFor(10 * time.Minute)

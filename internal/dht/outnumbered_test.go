@@ -18,3 +18,24 @@ func (n *node) leaveFindable(in Intent) record.Record {
 	n.w.run(time.Second)
 	return n.publisher.Latest(in.Key)
 }
+
+// sayOutnumbered is leaveFindable for an intent that may be a withdrawal, which is saved without a roll call.
+func (n *node) sayOutnumbered(in Intent) record.Record {
+	n.w.Helper()
+	if in.Withdraw {
+		return n.save(in)
+	}
+	return n.leaveFindable(in)
+}
+
+// letRollsFall has each node's roll follow its list from now on, as it does once the missing have been gone for the
+// longest lifetime. Any 8 members can then save by themselves, and only the holders' doubts keep the rest from denying.
+func (w *world) letRollsFall() {
+	w.repeat(time.Second, func() {
+		for _, n := range w.nodes {
+			if n.Peer != nil && !n.paused && n.rollCall.Ready() && n.rollCall.Short() {
+				n.rollCall.Assume()
+			}
+		}
+	})
+}

@@ -3,29 +3,26 @@
 package dht
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 )
 
-func TestPublishesAreSavedWhileHalfOfAnHonestNetworkIsOff(t *testing.T) {
+func TestPublishesAreSavedWhileOverThreeFifthsOfANetworkAreOnAndFindableWithHalf(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 80)
 	w.run(time.Minute)
-	kill(w.nodes[40:])
+	kill(w.nodes[49:])
 	w.run(2 * time.Minute)
-	findable := 0
-	for i := range 160 {
-		n := w.nodes[i%40]
-		switch err := n.await(n.Publish(n.clock(), provide(i))).Err; {
-		case errors.Is(err, ErrFewHolders):
-			findable++
-		case err != nil:
-			t.Fatal(err)
-		}
+	for i := range 80 {
+		w.nodes[i%40].save(provide(i))
 	}
-	if findable > 0 {
-		t.Errorf("%d of 160 are only findable", findable)
+	kill(w.nodes[40:49])
+	for i := 80; i < 160; i++ {
+		findable := w.nodes[i%40].leaveFindable(provide(i))
+		if r := w.nodes[(i+1)%40].find(content(i)); !slices.Contains(slices.Concat(r.Records, r.Unconfirmed), findable) {
+			t.Errorf("record %d is not shown: %v", i, r.Err)
+		}
 	}
 }
 

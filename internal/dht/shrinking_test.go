@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *testing.T) {
+func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyAreForgotten(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 126)
 	w.run(time.Minute)
@@ -25,10 +25,14 @@ func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyLapse(t *
 		w.run(6 * time.Minute)
 		n := left[3+i]
 		n.expect(content(key), saved)
-		// Until the others have lapsed from the lists and the count, those who are left could all be Sybils.
-		r := n.await(n.Publish(n.clock(), provide(100+i)))
-		if listed := i < 6; r.Err != nil && (!listed || !errors.Is(r.Err, ErrFewHolders)) {
-			t.Fatalf("after %d minutes a publish gives %v", 6*i+6, r.Err)
+		// Until the others are off the roll, those who are left could be one side of a partition.
+		publish := n.leaveFindable
+		if i >= 8 {
+			publish = n.save
+		}
+		publish(provide(100 + i))
+		if i == 7 {
+			left[0].forget(left[0])
 		}
 		left[0].expect(content(100+i), n.recordOf(content(100+i)))
 		for _, n := range left {

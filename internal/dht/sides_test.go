@@ -3,7 +3,6 @@
 package dht
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,10 +10,9 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/record"
-	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// These tests are about limits. Each plays a partition, and an outage that sends a reader the same datagrams.
+// These tests each play a partition, and an outage that sends a reader the same datagrams.
 
 // heardBy collects the datagrams that reach a node from now on. It must be called after any other use of the tap.
 func (w *world) heardBy(reader *node) *[]string {
@@ -65,51 +63,29 @@ func TestAWithdrawalBeyondAPartitionLooksLikeARecordThatHasOutlivedMostHolders(t
 	}
 }
 
-// A third of the members are cut off and save a record with the help of the liars, as they must where half are off. Or
-// they have left for good, and the doubt must end.
-func TestAThirdWhoHaveLeftLookLikeASideThatSavesUntilTheyLapse(t *testing.T) {
+// A third of the members are cut off and have the liars' help, or they have left for good. The rest cannot tell which,
+// and need not wait, since that side saves nothing.
+func TestAThirdWhoAreMissingSaveNothingAndKeepNobodyWaiting(t *testing.T) {
 	t.Parallel()
 	const members, missing, liars = 36, 12, 7
-	play := func(parted bool) []string {
+	for _, parted := range []bool{true, false} {
 		w := newPublicWorld(t, members, nil)
 		owner, reader := w.nodes[1], w.nodes[20]
 		w.part(members, missing, liars)
 		if !parted {
 			kill(w.nodes[:missing])
 		}
-		var senders []string
-		passes := w.tap
-		w.tap = func(from *node, d Datagram) bool {
-			delivered := passes(from, d)
-			// The tap holds a liar's reply back, and delivers a rewritten one itself.
-			arrives := delivered || slices.Contains(w.nodes[members-liars:], from)
-			if name := from.contact.Addr.String(); arrives && w.at(d.To) == reader && !slices.Contains(senders, name) {
-				senders = append(senders, name)
-			}
-			return delivered
-		}
-		w.run(time.Minute)
-		if parted {
-			owner.save(provide(0))
-		}
-		if r := reader.find(content(0)); !errors.Is(r.Err, ErrTimedOut) || r.Reason != lookup.NetworkSplit {
-			t.Errorf("with parted %t, the lookup gave %v and the reason %v", parted, r.Err, r.Reason)
-		}
-		for _, n := range w.nodes { // Not even asking everyone tells the two apart.
-			if n != reader {
-				reader.request(n.contact, &wire.Ping{})
-			}
-		}
-		w.run(time.Second)
-		heard := slices.Sorted(slices.Values(senders))
-		if !parted {
-			w.tap = nil
-			w.run(membership.Lifetime)
+		for i, wait := range []time.Duration{time.Minute, membership.Lifetime} {
+			w.run(wait)
 			reader.expect(content(0))
+			reader.save(provide(1 + i))
+			if !parted {
+				continue
+			}
+			owner.leaveFindable(provide(3 + i))
+			if owner.denies(content(1 + i)) {
+				t.Errorf("after %v more the small side denies a saved key", wait)
+			}
 		}
-		return heard
-	}
-	if a, b := play(true), play(false); len(a) != members-missing-1 || !slices.Equal(a, b) {
-		t.Errorf("the reader has heard from %v in a partition, and from %v in an outage", a, b)
 	}
 }

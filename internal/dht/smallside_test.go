@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/dht/publish"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -39,19 +38,18 @@ func (w *world) part(members, cutOff, liars int) {
 	}
 }
 
-func TestTheSmallSideOfASmallCommunitySavesOnlyWhatItsOwnerHoldsToo(t *testing.T) {
+func TestTheSmallSideOfASmallCommunityNeitherSavesNorDenies(t *testing.T) {
 	t.Parallel()
 	w := newPublicWorld(t, 30, nil)
 	client := w.addAtHome(byPort).start()
 	w.run(5 * time.Minute)
 	w.part(30, 8, 0)
 	w.run(time.Minute)
-	w.nodes[1].save(provide(0))
-	if r := client.await(client.Publish(client.clock(), provide(1))); !errors.Is(r.Err, publish.ErrFewHolders) {
-		t.Errorf("a client's publish gave %v", r.Err)
-	}
-	if w.nodes[20].denies(content(0)) {
-		t.Error("the large side denies the saved record")
+	w.nodes[1].leaveFindable(provide(0))
+	client.leaveFindable(provide(1))
+	w.nodes[20].save(provide(2))
+	if w.nodes[1].denies(content(2)) || client.denies(content(2)) {
+		t.Error("the small side denies the saved record")
 	}
 }
 
@@ -76,8 +74,12 @@ func TestNoSideOfAPartitionDeniesWhatTheOtherHasSaved(t *testing.T) {
 					t.Errorf("key %d is saved on one side, and on the other gives %d records and %v", i, len(r.Records), r.Err)
 				}
 			}
-			if saved < keys/2 {
-				t.Errorf("%d of %d records are saved, so not even the larger side's", saved, keys)
+			want := 0
+			if 5*(members-c.cutOff) > 3*members {
+				want = keys / 2 // Those are the larger side's.
+			}
+			if saved != want {
+				t.Errorf("%d of %d records are saved, want %d", saved, keys, want)
 			}
 		})
 	}
@@ -95,19 +97,19 @@ func TestKeysWithoutRecordsAreAnsweredThoughAFifthOfTheMembersFallSilent(t *test
 	}
 }
 
-// A third of the members have saved the key, and nobody lies.
+// The other side is the smallest that saves, and nobody lies.
 func TestAReaderThatHasJustStartedDeniesNothingThatIsSavedBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	const members = 30
 	w := newPublicWorld(t, members, nil)
 	w.run(5 * time.Minute)
-	w.part(members, 9, 0)
+	w.part(members, 11, 0)
 	w.run(time.Minute)
-	w.nodes[1].save(provide(0))
-	if w.nodes[20].denies(content(0)) {
+	w.nodes[20].save(provide(0))
+	if w.nodes[1].denies(content(0)) {
 		t.Fatal("a reader that was there all along denies the record")
 	}
-	reader := w.nodes[21]
+	reader := w.nodes[2]
 	reader.restartOn(reader.saved)
 	w.run(time.Minute)
 	for range 10 {

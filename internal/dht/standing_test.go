@@ -85,7 +85,7 @@ func TestAMemberWithAnEmptyDiskDeniesNoSavedKeyWhenTheOthersLapse(t *testing.T) 
 	}
 }
 
-// shifts returns members who have just come back, and others who saved a record meanwhile and now sleep.
+// shifts returns members who have just come back, and others who took a record meanwhile and now sleep.
 func shifts(t *testing.T) (w *world, day, night []*node, saved record.Record) {
 	w = newWorld(t, 20)
 	day, night = w.nodes[:11], w.nodes[11:]
@@ -93,7 +93,7 @@ func shifts(t *testing.T) (w *world, day, night []*node, saved record.Record) {
 		n.kill()
 	}
 	w.run(time.Minute)
-	saved = night[0].save(provide(0))
+	saved = night[0].leaveFindable(provide(0))
 	for _, n := range night {
 		n.paused = true
 	}
@@ -154,7 +154,7 @@ func TestAHomeThatLosesItsDisksDeniesNothingWhileItsLastHolderIsListed(t *testin
 	away.expect(content(1))
 }
 
-func TestMembersWhoComeBackDenyNoKeyThatWasSavedOnThoseWhoNowSleep(t *testing.T) {
+func TestMembersWhoComeBackDenyNoKeyThatIsOnlyWithThoseWhoNowSleep(t *testing.T) {
 	t.Parallel()
 	w, day, night, saved := shifts(t)
 	for i := range 100 {

@@ -83,12 +83,12 @@ func TestAReaderLeftAloneWithLiarsDoesNotBelieveThem(t *testing.T) {
 
 // oneHolderLeft returns a world in which only holder has saved, and the other servers have the version before it.
 func oneHolderLeft(t *testing.T) (w *world, holder, reader *node, saved record.Record) {
-	w = newWorld(t, 16)
-	holder, rest, reader := w.nodes[0], w.nodes[9:16], w.addBehindNAT()
+	w = newWorld(t, 18)
+	holder, rest, reader := w.nodes[0], w.nodes[11:18], w.addBehindNAT()
 	holder.save(provide(0))
 	pause(rest)
 	saved = holder.save(provide(0))
-	kill(w.nodes[1:9])
+	kill(w.nodes[1:11])
 	resume(rest)
 	return w, holder, reader, saved
 }

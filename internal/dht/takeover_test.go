@@ -206,8 +206,8 @@ func TestAKeyWhoseHoldersAreBeyondAPartitionIsNotCalledNotFound(t *testing.T) {
 		w.run(20 * time.Second)
 	}
 
-	// What is saved on this side is returned, and is not passed off as all that there is.
-	saved := nodes[89].save(provide(0))
+	// What is published on this side is returned, and is not passed off as all that there is.
+	saved := nodes[89].leaveFindable(provide(0))
 	if r := nodes[88].find(content(0)); len(r.Records) != 1 || r.Records[0] != saved || r.Next.After == 0 {
 		t.Errorf("the lookup gave %d records, the cursor %v and the error %v", len(r.Records), r.Next, r.Err)
 	}
@@ -395,6 +395,7 @@ func returnersRead(t *testing.T, busy bool, unchanged int) func(time.Duration) (
 		first = append(first, owner.save(Intent{Key: content(i), Lifetime: 24 * time.Hour}))
 	}
 	kill(away)
+	w.letRollsFall()
 	w.run(40 * time.Minute)
 	for i := unchanged; i < keys; i++ {
 		owner.save(Intent{Key: content(i), Lifetime: 25 * time.Hour})

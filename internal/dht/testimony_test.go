@@ -41,6 +41,7 @@ func owe(_ *node, reply *wire.Packet) {
 // eveningHasSaved returns a club that is off, and whose evening's members have saved a key by themselves.
 func eveningHasSaved(t *testing.T) club {
 	c := newClub(t)
+	c.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	c.evening[1].save(lasting(0, 1))
 	c.switchTo(nil, 9*time.Hour)
@@ -68,6 +69,7 @@ func TestAFifthOfLiarsCannotMakeALargeClubDenyWhatItsEveningHasSaved(t *testing.
 	t.Parallel()
 	w := newWorld(t, 40)
 	c := club{w, w.nodes[:16:16], w.nodes[16:40:40]}
+	c.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	c.evening[1].save(lasting(0, 1))
 	c.rewrite(c.morning[16:], vouch)
@@ -125,6 +127,7 @@ func TestFourWhoHaveSavedWithFourLiarsAreWaitedFor(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20)
 	c, liars := club{w, w.nodes[:8:8], w.nodes[4:20:20]}, w.nodes[4:8]
+	c.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	c.evening[1].save(lasting(0, 1))
 	c.switchTo(nil, time.Hour)

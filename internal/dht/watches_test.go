@@ -123,7 +123,7 @@ func TestAWatchOutlivesAllOfItsHolders(t *testing.T) {
 		n.kill()
 	}
 	w.run(2 * time.Minute)
-	f.shows(2*time.Second, newcomer.save(provide(0)))
+	f.shows(2*time.Second, newcomer.leaveFindable(provide(0)))
 }
 
 func TestAWatcherWhoseNoticesAreAllLostHearsWithinAMinute(t *testing.T) {
