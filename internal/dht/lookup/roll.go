@@ -42,7 +42,7 @@ func (f Finder) CallRoll(job *rpc.Job, prolongs bool, roundTrip time.Duration, d
 		return
 	}
 	now := f.Env.Now()
-	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2), Writes: true}
+	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
 	f.Roll.Call(call, done)
 }
 
@@ -77,7 +77,7 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Since: l.began}
+	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Witnesses: true, Since: l.began}
 	l.leaveRoll = l.Roll.Call(call, func(enough bool) {
 		l.stage = failed
 		if enough {

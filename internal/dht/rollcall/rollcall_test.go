@@ -45,9 +45,12 @@ func (s *scene) answer(n int, pong wire.Pong) {
 	}
 }
 
-func (s *scene) passes(bar Bar) (passed bool) {
+func (s *scene) passes(bar Bar) bool { return s.passesAs(Call{Bar: bar}) }
+
+func (s *scene) passesAs(call Call) (passed bool) {
 	over := false
-	s.Call(Call{Job: new(rpc.Job), Bar: bar, Since: s.Now()}, func(p bool) { passed, over = p, true })
+	call.Job, call.Since = new(rpc.Job), s.Now()
+	s.Call(call, func(p bool) { passed, over = p, true })
 	s.Until(time.Minute, func() bool { return over })
 	s.Advance(rpc.ReplyWait)
 	return passed
@@ -135,11 +138,15 @@ func TestACallerWhoKnowsThatMembersAreSlowWaitsForThem(t *testing.T) {
 	}
 }
 
-func TestMembersWhoHaveLostTheirDisksCountAsSilent(t *testing.T) {
+// Newcomers on empty disks say the same until they have caught up, and a young network has few others.
+func TestMembersWhoHaveLostTheirDisksCountOnlyForWriters(t *testing.T) {
 	s := newScene(40)
 	s.Assume()
-	if s.answer(40, wire.Pong{Forgot: true}); s.passes(ToDeny) {
+	if s.answer(40, wire.Pong{Forgot: true}); s.passesAs(Call{Bar: ToDeny, Witnesses: true}) {
 		t.Error("they are enough to deny")
+	}
+	if !s.passes(ToSave) {
+		t.Error("they are too few to save")
 	}
 }
 
@@ -192,5 +199,37 @@ func TestANewcomerDoesNotTakeASideForTheNetwork(t *testing.T) {
 	s.answer(40, wire.Pong{})
 	if s.Told = func() float64 { return 200 }; s.passes(ToSave) || s.passes(ToDeny) {
 		t.Error("it goes by a fifth of its link's members")
+	}
+}
+
+// callAgainAndAgain calls the roll every second for so long, and returns how many calls have passed.
+func (s *scene) callAgainAndAgain(d time.Duration) (passed int) {
+	for range d / time.Second {
+		s.Call(Call{Job: new(rpc.Job), Bar: ToDeny, Since: s.Now()}, func(p bool) {
+			if p {
+				passed++
+			}
+		})
+		s.Advance(time.Second)
+	}
+	return passed
+}
+
+func TestCallsThatGoOnFailingCostLittleAndPassOnceTheMembersAreBack(t *testing.T) {
+	for _, size := range []int{60, 3000} {
+		s := newScene(size)
+		s.Assume()
+		s.answer(size*2/5, wire.Pong{})
+		s.passes(ToDeny)
+		round := s.pings
+		s.callAgainAndAgain(30 * time.Second)
+		s.pings = 0
+		if passed := s.callAgainAndAgain(2 * time.Minute); passed > 0 || s.pings > 8*round {
+			t.Errorf("among %d, %d calls passed. One round took %d pings, and two minutes %d", size, passed, round, s.pings)
+		}
+		s.answer(size, wire.Pong{})
+		if s.Advance(rpc.ReplyWait + time.Second); !s.passes(ToDeny) {
+			t.Errorf("among %d, the first call after their return has failed", size)
+		}
 	}
 }
