@@ -19,6 +19,7 @@ func forgetCommand() *cobra.Command {
 meanwhile, and does not say that a key has nothing. With no PEERKEY, list them.
 With one, say that this member and its disk are gone for good. Whatever only
 that member has saved is then not found. A member that answers is not forgotten.
+Forgotten members no longer count among those who must answer for a save.
 
 A node that has replaced the only member says "not found" again once it has
 forgotten that one. A founder that has lost its store cannot name the members

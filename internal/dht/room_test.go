@@ -153,25 +153,34 @@ func TestHoldersWhoCouldNotTakeARecordDoNotVouchThatThereIsNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 20)
-			signers, full, reader := w.nodes[:8:8], w.nodes[8:20:20], w.addBehindNAT()
-			signers[0].save(provide(0))
-			for _, n := range full {
-				fill(n)
+			for _, lastIsOff := range []bool{false, true} {
+				w := newWorld(t, 20)
+				signers, full, reader := w.nodes[:8:8], w.nodes[8:20:20], w.addBehindNAT()
+				signers[0].save(provide(1))
+				for _, n := range full {
+					fill(n)
+				}
+				signers[0].save(withdrawal(1))
+				saved := signers[0].save(provide(0))
+				kill(signers[:7])
+				if lastIsOff {
+					signers[7].kill()
+				}
+				w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
+				w.run(time.Minute)
+				if r := reader.find(content(1)); len(r.Records)+len(r.Unconfirmed) > 0 {
+					t.Errorf("a withdrawn key has %d records (%v)", len(r.Records)+len(r.Unconfirmed), r.Err)
+				}
+				// The twelve are enough for the reader's roll call, though none of them may have heard of the record.
+				if lastIsOff {
+					w.expectNoDenial([]*node{reader}, 5*time.Minute)
+					continue
+				}
+				reader.expect(content(0), saved)
+				w.cut(func(_, _ *node) bool { return false })
+				w.run(time.Minute)
+				reader.expect(content(1))
 			}
-			signers[0].save(withdrawal(0))
-			saved := signers[0].save(provide(1))
-			kill(signers[:7])
-			w.cut(func(a, b *node) bool { return a == reader && b == signers[7] })
-			w.run(time.Minute)
-			// The eight who are unheard could have saved a record, so "not found" takes the last of them.
-			if r := reader.find(content(0)); len(r.Records)+len(r.Unconfirmed) > 0 || !errors.Is(r.Err, ErrUnsure) {
-				t.Errorf("a withdrawn key has %d records (%v)", len(r.Records)+len(r.Unconfirmed), r.Err)
-			}
-			reader.expect(content(1), saved)
-			w.cut(func(_, _ *node) bool { return false })
-			w.run(time.Minute)
-			reader.expect(content(0))
 		})
 	}
 }
