@@ -3,13 +3,13 @@
 package dht
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -189,8 +189,17 @@ func overloadedOwner(t *testing.T, keys int, lifetime time.Duration, restarts bo
 	owner.saveAll(brief...)
 	kill(dead)
 	owner.SetUploadCap(rpc.MinCap)
+	answered := 0
+	countAnswers := func() {
+		for _, results := range owner.results {
+			if errors.Is(results[len(results)-1].Err, ErrNotFound) {
+				answered++
+			}
+		}
+	}
 	for second := range 300 {
 		if restarts && second == 150 {
+			countAnswers()
 			owner.restartOn(owner.saved)
 			owner.SetUploadCap(rpc.MinCap)
 		}
@@ -205,6 +214,9 @@ func overloadedOwner(t *testing.T, keys int, lifetime time.Duration, restarts bo
 			}
 		}
 		lapsed = max(lapsed, owner.publisher.Totals().Lapsed)
+	}
+	if countAnswers(); answered < 300*lookups*2/3 {
+		t.Errorf("renewals have left room for only %d of %d lookups", answered, 300*lookups)
 	}
 	return gaps, lapsed
 }
@@ -221,15 +233,18 @@ func TestAFewBriefRecordsStayLiveBesideALibraryThatTheCapCannotCarry(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			gaps, _ := overloadedOwner(t, c.keys, c.lifetime, c.restarts)
-			knownbug.Shows(t, "library-lapses", gaps > 0, "a brief record had under 4 live copies")
+			gaps, lapsed := overloadedOwner(t, c.keys, c.lifetime, c.restarts)
+			if gaps > 0 || lapsed > 0 {
+				t.Errorf("a brief record had under 4 live copies in %d looks, and up to %d records had lapsed", gaps, lapsed)
+			}
 		})
 	}
 }
 
-// The owner's share of its cap is too small for this library, and lookups do not give way to it.
+// The usual share of background work is too small for this library.
 func TestALibraryOfShortLifetimesIsRenewedInTimeBesideLookups(t *testing.T) {
 	t.Parallel()
-	_, lapsed := overloadedOwner(t, 1300, 4*time.Minute, false)
-	knownbug.Shows(t, "library-lapses", lapsed > 0, "records of a running owner's library had expired")
+	if _, lapsed := overloadedOwner(t, 1300, 4*time.Minute, false); lapsed > 0 {
+		t.Errorf("up to %d records of a running owner's library had expired", lapsed)
+	}
 }

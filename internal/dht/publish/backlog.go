@@ -26,6 +26,8 @@ const (
 	fairTurn = 8
 	// So many offers take a few seconds of the default cap.
 	mostRushed = 16
+	// A record with less time left cannot wait for a lot, which may queue behind others and needs several delegates.
+	imminent = Deadline / 3
 	// Those that have nothing to lose go by how long they have waited, in steps so long that neighbours stay together.
 	waitStep = 5 * time.Minute
 	// New keys wait while the backlog has contacted more than one address in contactGap, after a burst. Some homes'
@@ -148,13 +150,15 @@ func (q *Queue[T]) Lapsing(now time.Time, each time.Duration) bool {
 // Rushed reports whether a few records are about to lapse, or are brief and have. Those wait for no other work.
 // Many go at the usual pace and in lots, or none would be in time. So do a few that the cap cannot carry for long.
 func (q *Queue[T]) Rushed(now time.Time) bool {
-	n := q.dueSoon(now)
-	return n > 0 && n <= mostRushed && q.pace.Owed(now) < Deadline/2
+	fewWithin := func(d time.Duration) bool {
+		n := q.dueBy(now.Add(d))
+		return n > 0 && n <= mostRushed
+	}
+	return (fewWithin(Deadline) || fewWithin(imminent)) && q.pace.Owed(now) < Deadline/2
 }
 
-// dueSoon counts the records that are about to lapse, or are brief and have. It may stop beyond mostRushed.
-func (q *Queue[T]) dueSoon(now time.Time) int {
-	soon := now.Add(Deadline)
+// dueBy counts the records that lapse soon, or are brief and have. It may stop beyond mostRushed.
+func (q *Queue[T]) dueBy(soon time.Time) int {
 	return q.waiting[lapsing].dueBy(soon, 0, mostRushed+1) + q.waiting[lapsed].dueBy(soon, 0, mostRushed+1)
 }
 
@@ -247,7 +251,7 @@ func (q *Queue[T]) Next(now time.Time, takes func(bytes int) time.Duration) (ite
 		}
 	}
 	owed := q.pace.Owed(now)
-	if q.dueSoon(now) > 0 {
+	if q.dueBy(now.Add(Deadline)) > 0 {
 		owed = q.inTurn.Owed(now)
 	}
 	switch {

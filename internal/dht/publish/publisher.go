@@ -160,6 +160,7 @@ func NewPublisher(n Needs) *Publisher {
 		p.started = p.env.Now()
 	}
 	p.timer.Fire = p.work
+	n.Finder.Endpoint.Pressed = p.isBehind
 	p.sender = consign.NewSender(consign.Needs{
 		Finder: n.Finder, Table: n.Table, Delegate: n.Delegate, View: n.View, ReservationTime: p.reservationTime,
 		Contacted: func() { p.backlog.Contacted(p.env.Now(), 1) },

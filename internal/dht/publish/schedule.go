@@ -27,6 +27,8 @@ const (
 	youngWindow = 2
 	// holdBackFor is the time between two looks at a backlog that is being held back.
 	holdBackFor = 2 * time.Second
+	// A key in a lot takes a quarter of keyBytes, and background work has a quarter of a full cap.
+	keyBytes = 4 << 10
 	// clockSlack is how much too late an offer may end before a clock is taken to have been set back.
 	clockSlack = 30 * time.Second
 )
@@ -192,6 +194,11 @@ func (p *Publisher) holdsBack() bool {
 	return running >= youngWindow && (p.View().Lists != view.Mature || p.Finder.Endpoint.Backlogged())
 }
 
+// isBehind reports whether records have lapsed, or would come close to it with the usual share of a full cap.
+func (p *Publisher) isBehind() bool {
+	return p.backlog.counts[lapsed] > 0 || p.backlog.Lapsing(p.env.Now().Add(Deadline), p.Finder.Endpoint.Takes(keyBytes))
+}
+
 // work begins as much of the backlog as its pace allows, and comes back for the rest.
 func (p *Publisher) work() {
 	for {
@@ -208,7 +215,9 @@ func (p *Publisher) work() {
 			return
 		}
 		e = p.dequeue(p.firstBehind(e))
-		if !rushed && p.goesInLot(e) {
+		// An offer costs ten times a key's part of a lot, so the last keys of a library must not all go alone.
+		hasTime := time.UnixMilli(e.Lapses).Sub(p.env.Now()) > imminent
+		if (!rushed || hasTime) && p.goesInLot(e) {
 			p.beginLot(e)
 		} else {
 			p.begin(e, rushed)
@@ -227,7 +236,7 @@ func (p *Publisher) begin(e *entry, rushed bool) {
 	if e.Reached > 0 {
 		left = min(left, e.Version.Expires().Sub(p.env.Now()).Abs())
 	}
-	job.Lapsing, job.Imminent = e.task != ledger.Nothing && left < Deadline, left < Deadline/3
+	job.Lapsing, job.Imminent = e.task != ledger.Nothing && left < Deadline, left < imminent
 	if rushed && job.Lapsing && job.Imminent {
 		// As background work it would wait behind repair and gossip at both ends, and be refused its retries.
 		job.Purpose = wire.ForPublish

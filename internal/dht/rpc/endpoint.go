@@ -31,6 +31,8 @@ type Endpoint struct {
 	Liar func(keyspace.Point) bool
 	// Urgent, while it is set, picks requests that are served before others when the cap is full. It takes opening them all to find those.
 	Urgent func(wire.Body) bool
+	// Pressed, if set, reports whether renewals need more than their usual share of the cap to be in time.
+	Pressed func() bool
 	// Window limits the requests in flight. The same polls feed it.
 	Window Window
 	// Warnings are fed by whoever knows the peer's neighbours.
@@ -167,7 +169,11 @@ func (ep *Endpoint) requestWith(pass wire.Pass, packet *wire.Packet, to wire.Con
 	ep.out.noteAsked(packet.ID, purpose, to.Key, packet.Body)
 	ep.bookUnanswered(purpose, to, size)
 	if size > 0 && purpose.Background() {
-		ep.uplink.SentInBackground(ep.env.Now(), OnWire(to.Addr, size))
+		share := time.Duration(backgroundShare)
+		if ep.Pressed != nil && ep.Pressed() {
+			share = pressedShare
+		}
+		ep.uplink.SentInBackground(ep.env.Now(), OnWire(to.Addr, size), share)
 	}
 	return size
 }

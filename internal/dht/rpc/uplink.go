@@ -52,6 +52,9 @@ const (
 	// others' repair one in repairShare, and those to their publishes and renewals one in writeShare. Repair has a part
 	// to itself because writes fail and are repeated until it is done.
 	backgroundShare, repairShare, writeShare = 4, 8, 6
+	// While its records would lapse at that rate, its background work may have one part in pressedShare. That leaves
+	// answers as much as calls.
+	pressedShare = 2
 	// The answers to publishes may have one part in publishShare if lookups leave that.
 	publishShare = 2
 	// Writers' retries may have one part in writeRetryShare of a cap that others want. A round takes about roundBytes.
@@ -215,12 +218,12 @@ func (u *Uplink) Yields(now time.Time) time.Duration {
 	return min(u.Wait(now, spare), max(u.background.Forgive(now, time.Duration(NewWork))-time.Duration(spare), 0))
 }
 
-// SentInBackground books a request that Send has let through against the share of background work.
-func (u *Uplink) SentInBackground(now time.Time, bytes int) {
+// SentInBackground books a request that Send has let through against background work's one part in share.
+func (u *Uplink) SentInBackground(now time.Time, bytes int, share time.Duration) {
 	if u == nil {
 		return
 	}
-	u.background.Spend(now, u.time(bytes)*backgroundShare)
+	u.background.Spend(now, u.time(bytes)*share)
 	u.takeFromAnswers(now, bytes)
 }
 
