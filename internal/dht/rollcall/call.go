@@ -87,6 +87,8 @@ func (r *Roll) ask() {
 		r.latest.goOn(slices.ContainsFunc(served, func(c *caller) bool { return r.mayPass(c.Bar) }))
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
+	case len(r.callers) > 0 && r.ep.RollWait() > 0:
+		r.env.Reset(&r.wake, r.ep.RollWait())
 	case len(r.callers) > 0:
 		r.begin()
 	}

@@ -58,7 +58,11 @@ type member struct {
 func (r *Roll) newRound() *round {
 	job := r.urgent()
 	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
-	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: job.Charge}, r.advance)
+	sending := func(bytes int) {
+		job.Charge(bytes)
+		r.ep.SentForRoll(bytes)
+	}
+	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: sending}, r.advance)
 	return d
 }
 
