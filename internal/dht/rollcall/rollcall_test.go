@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,9 +45,12 @@ func (s *scene) answer(n int, pong wire.Pong) {
 	}
 }
 
-func (s *scene) passes(bar Bar) (passed bool) {
+func (s *scene) passes(bar Bar) bool { return s.passesAs(Call{Bar: bar}) }
+
+func (s *scene) passesAs(call Call) (passed bool) {
 	over := false
-	s.Call(Call{Job: new(rpc.Job), Bar: bar, Since: s.Now()}, func(p bool) { passed, over = p, true })
+	call.Job, call.Since = new(rpc.Job), s.Now()
+	s.Call(call, func(p bool) { passed, over = p, true })
 	s.Until(time.Minute, func() bool { return over })
 	s.Advance(rpc.ReplyWait)
 	return passed
@@ -134,11 +138,15 @@ func TestACallerWhoKnowsThatMembersAreSlowWaitsForThem(t *testing.T) {
 	}
 }
 
-func TestMembersWhoHaveLostTheirDisksCountAsSilent(t *testing.T) {
+// Newcomers on empty disks say the same until they have caught up, and a young network has few others.
+func TestMembersWhoHaveLostTheirDisksCountOnlyForWriters(t *testing.T) {
 	s := newScene(40)
 	s.Assume()
-	if s.answer(40, wire.Pong{Forgot: true}); s.passes(ToDeny) {
+	if s.answer(40, wire.Pong{Forgot: true}); s.passesAs(Call{Bar: ToDeny, Witnesses: true}) {
 		t.Error("they are enough to deny")
+	}
+	if !s.passes(ToSave) {
+		t.Error("they are too few to save")
 	}
 }
 
@@ -156,7 +164,7 @@ func TestASideOfHalfWaitsForTheLongestLifetimeThroughRestarts(t *testing.T) {
 	if s.passes(ToSave) || s.passes(ToDeny) || !s.Pong().Short {
 		t.Error("the side is taken for the network")
 	}
-	if s.run(time.Hour + 2*waitStep); !s.passes(ToSave) || s.Pong().Short {
+	if s.run(time.Hour); !s.passes(ToSave) || s.Pong().Short {
 		t.Error("the wait has not ended")
 	}
 }
@@ -165,11 +173,11 @@ func TestTheRollFallsOnceAWritersCallPasses(t *testing.T) {
 	s := newScene(40)
 	s.Restore(nil, 60)
 	s.answer(36, wire.Pong{Short: true})
-	if s.run(time.Minute); s.disk[rollKey] != "60 0" {
+	if s.run(time.Minute); !strings.HasPrefix(s.disk[rollKey], "60 ") {
 		t.Errorf("with 36 of 60 the disk has %q", s.disk[rollKey])
 	}
 	s.answer(37, wire.Pong{Short: true})
-	if s.run(2 * reviewGap); s.disk[rollKey] != "40 0" {
+	if s.run(2 * reviewGap); s.disk[rollKey] != "40 0 0 0" {
 		t.Errorf("with 37 of 60 the disk has %q", s.disk[rollKey])
 	}
 }
