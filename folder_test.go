@@ -128,3 +128,33 @@ func TestALinkedNetworkFileThatCannotBeChangedStopsNoFirstStart(t *testing.T) {
 		start(t, Config{Dir: dir, Network: given})
 	}
 }
+
+// followed.json and programs.json belong to gateways, which read and replace them by these same calls.
+func TestASmallFileThatIsRestoredUnderARunningNodeIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	dir, network := t.TempDir(), NewDevnet()
+	member, n := start(t, Config{Network: network}), start(t, Config{Dir: dir, Network: network})
+	link := *network
+	link.Peers = []Contact{member.Contact()}
+	lists := filepath.Join(dir, "followed.json")
+	_, err := files.Read(lists)
+	expect(t, err, os.ErrNotExist)
+	for name, change := range map[string]func() error{
+		files.NetworkName: func() error { return n.Join(t.Context(), &link) },
+		files.CapName:     func() error { return n.SetUploadCap(MinUploadCap) },
+		"followed.json":   func() error { return files.Replace(lists, 0o600, func(*os.File) error { return nil }) },
+	} {
+		path, goesThrough := filepath.Join(dir, name), func() bool { return change() == nil }
+		check(t, os.WriteFile(path, []byte("restored"), 0o600))
+		err := change()
+		if found, _ := os.ReadFile(path); !errors.Is(err, files.ErrNotOurs) || string(found) != "restored" {
+			t.Errorf("%s has %.20q after a change that gave %v", name, found, err)
+		}
+		check(t, os.Remove(path))
+		eventually(t, "a deleted "+name+" is written anew", goesThrough)
+
+		own, err := os.ReadFile(path)
+		check(t, errors.Join(err, os.Remove(path), os.WriteFile(path, own, 0o600)))
+		eventually(t, "a copy of the node's own "+name+" is replaced", goesThrough)
+	}
+}

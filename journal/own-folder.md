@@ -35,8 +35,8 @@ A node whose `identity.toml` is deleted while it runs now confirms nothing, wher
 ## What is left
 
 - A start on a bare mount point with a link mints a new peer there. That cannot be told from a first start, and it loses nothing of the real folder.
-- A restore of the same identity into the same folder is noticed by the store, so for up to three seconds a change can still replace the restored `followed.json`, `programs.json` or `network.toml`. [Blocks are kept](bugs/disks/x-block-overwrites-restored-list.md).
-- A backup of which `cp` has written [less than the head](bugs/disks/x-half-copied-store.md) over the log looks like damage.
+- A [restored small file](bugs/disks/x-restored-small-files.md) is still lost if it arrives between the node's last look and its rename.
+- Except on Linux's local disks, a backup of which `cp` has written [less than the head](bugs/disks/x-half-copied-store.md) over the log looks like damage.
 - The code for Windows and macOS has been compiled and vetted, and not run.
 
 ## Tests

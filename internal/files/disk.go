@@ -3,8 +3,8 @@ package files
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -34,14 +34,7 @@ func Open(path string, flags int) (f *os.File, err error) {
 }
 
 // Read is os.ReadFile by way of Open.
-func Read(path string) ([]byte, error) {
-	f, err := Open(path, os.O_RDONLY)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(f)
-}
+func Read(path string) ([]byte, error) { return readAll(path, math.MaxInt64) }
 
 // List is os.ReadDir, but fails with ErrAway where that applies.
 func List(dir string) ([]fs.DirEntry, error) {
@@ -62,9 +55,12 @@ func Absent(path string) bool {
 }
 
 // Replace makes path hold what write writes. After a crash or a power cut at any instant, it holds either that or what
-// it held before. If path is a symbolic link, its target is replaced.
+// it held before. If path is a symbolic link, its target is replaced. In a [Folder] it fails with ErrNotOurs if the
+// file has been read there, and someone else has changed it since.
 func Replace(path string, perm os.FileMode, write func(*os.File) error) error {
-	return put(path, perm, write, (*os.Root).Rename)
+	return put(path, perm, write, func(root *os.Root, temp, name string) error {
+		return renameOverCopy(path, root, temp, name)
+	})
 }
 
 // create is Replace for a file that must not exist.

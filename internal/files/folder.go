@@ -40,6 +40,8 @@ type Folder struct {
 	key      identity.Key
 	// intruder says why the store is not the node's own, or is nil.
 	intruder error
+	// copies has, by path, the last text read or written of each file that has been read whole.
+	copies map[string]digest
 }
 
 // held has the folders that are open. It belongs to the process, as their locks do, so that no writer can be left out.
@@ -54,7 +56,7 @@ func Hold(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir}
+	f := &Folder{dir: dir, copies: map[string]digest{}}
 	f.info, err = stat(dir)
 	if err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ func keyIn(path string) identity.Key {
 }
 
 func identityOf(path string, file *os.File) (Identity, error) {
+	defer file.Close()
 	text, err := textOf(path, file)
 	if err != nil {
 		return Identity{}, err

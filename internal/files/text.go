@@ -1,10 +1,10 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"unicode/utf8"
 
@@ -17,16 +17,15 @@ const maxText = 1 << 20
 
 // readText reads a file that a person may have saved, in any editor.
 func readText(path string) ([]byte, error) {
-	f, err := Open(path, os.O_RDONLY)
+	raw, err := readAll(path, maxText+1)
 	if err != nil {
 		return nil, err
 	}
-	return textOf(path, f)
+	return textOf(path, bytes.NewReader(raw))
 }
 
-// textOf is readText for a file that is open, and closes it.
-func textOf(path string, f *os.File) ([]byte, error) {
-	defer f.Close()
+// textOf is readText for a file that is open.
+func textOf(path string, f io.Reader) ([]byte, error) {
 	limited := &io.LimitedReader{R: f, N: maxText + 1}
 	text, err := usertext.ReadAll(limited)
 	switch {
