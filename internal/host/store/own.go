@@ -115,6 +115,9 @@ func (s *Store) checkOwnLog() error {
 	if err != nil {
 		return err
 	}
+	if log.Size() < headSize && hasWriter(file) {
+		return foreign // Only its writer tells a copy that has just begun from a log that was truncated.
+	}
 	if h, err := headOf(log); err == nil && s.onDisk.end > 0 {
 		// Damage makes no sound head. One that the file is too short for is that of a copy under way.
 		isArriving := h.end > log.Size() && h != s.onDisk && h != s.head

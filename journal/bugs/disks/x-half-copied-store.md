@@ -8,6 +8,8 @@
 
 **Fix.** Damage makes no sound head. So a head that the node has not written, in a file that is too short for it, is a copy under way. The node leaves it alone, and goes by the seal once it is whole.
 
-**What is left.** Until its first 4 kB have come, a copy looks like a log that was truncated, which the node writes anew. `cp` keeps its source, so that copy can be made again.
+Until its first 4 kB have come, a copy looks like a log that was truncated, except that a program has it open for writing. Linux grants no read lease on such a file, so the node asks for one, and leaves the file alone if that is refused.
 
-**Test.** The case "its own, but half copied" of `TestAStoreThatIsRestoredUnderARunningNodeIsLeftAsItIs`.
+**What is left.** macOS and network drives do not tell of a writer, so there the node writes so short a log anew. `cp` keeps its source, so that copy can be made again.
+
+**Tests.** The case "its own, but half copied" of `TestAStoreThatIsRestoredUnderARunningNodeIsLeftAsItIs`, and `TestAStoreWhoseCopyHasOnlyBegunIsLeftAsItIs`.
