@@ -40,6 +40,8 @@ type nodeOptions struct {
 	tracker      publicTracker
 	// tentative undoes what has been made for a node that has yet to start.
 	tentative []func()
+	// prepared has the files that have been opened before the node, by path.
+	prepared map[string]os.FileInfo
 }
 
 func nodeCommand() *cobra.Command {
@@ -107,7 +109,21 @@ func linkInWords(cmd *cobra.Command, args []string) error {
 	return cobra.MaximumNArgs(1)(cmd, args)
 }
 
-func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
+// errReplaced means that the token or the file of receipts is not the one that was opened before the mint.
+var errReplaced = errors.New("the token file or the file for receipts has been replaced during the start")
+
+func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) error {
+	again := *o
+	err := o.runOnce(ctx, log)
+	if errors.Is(err, errReplaced) {
+		log.Info("the node starts again", "cause", err)
+		return again.runOnce(ctx, log)
+	}
+	return err
+}
+
+func (o *nodeOptions) runOnce(ctx context.Context, log *slog.Logger) (err error) {
+	o.prepared = map[string]os.FileInfo{}
 	if o.config.Bootstrap, err = parseContacts(o.bootstrap); err != nil {
 		return err
 	}
@@ -161,6 +177,9 @@ func (o *nodeOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	o.tentative = nil
+	if o.isAnyReplaced() {
+		return errors.Join(errReplaced, node.Close())
+	}
 	slim(ctx, node, o.tracker.address != "")
 	leases, err := lease.Open(node, filepath.Join(o.config.Dir, files.LeasesName))
 	if err != nil {
@@ -239,7 +258,21 @@ func doors(
 func (o *nodeOptions) prepare(path string, open func() error) error {
 	undo, err := files.Tentatively(path, open)
 	o.tentative = append(o.tentative, undo)
+	if opened, missing := os.Stat(path); missing == nil && opened.Mode().IsRegular() {
+		os.SameFile(opened, opened) // On Windows the first comparison finds out which file it is, by its path.
+		o.prepared[path] = opened
+	}
 	return err
+}
+
+// isAnyReplaced reports whether the path of a prepared file no longer leads to it, as after a disk has been mounted.
+func (o *nodeOptions) isAnyReplaced() bool {
+	for path, opened := range o.prepared {
+		if found, err := os.Stat(path); err != nil || !os.SameFile(found, opened) {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *nodeOptions) listen(log *slog.Logger) (_ *api.Server, err error) {
