@@ -45,7 +45,10 @@ func (n *Node) testLookup() error {
 	if errors.Is(result.Err, ErrTimedOut) {
 		return unsettled(result.Err, cmp.Or(result.Reason, lookup.HoldersSilent))
 	}
-	return nil // A node that is too busy for one more lookup is answering all that it can.
+	if errors.Is(result.Err, ErrBusy) {
+		return ErrBusy
+	}
+	return nil
 }
 
 // A healthCheck shares test lookups among its callers. The zero value is ready for use.
@@ -106,5 +109,9 @@ func (h *healthCheck) end(outcome error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	close(h.running)
+	if errors.Is(outcome, ErrBusy) {
+		// The node may be answering all that it can, or be full of lookups that will fail. Only the others show which.
+		outcome = cmp.Or(h.trouble, h.outcome)
+	}
 	h.outcome, h.ended, h.trouble, h.running = outcome, time.Now(), nil, nil
 }

@@ -48,6 +48,22 @@ func TestACheckIsGoodOnlyByARecentTestThatNothingHasPutInDoubt(t *testing.T) {
 	})
 }
 
+func TestATestThatIsRefusedAsBusyEndsNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h healthCheck
+		after := func(outcome error) error {
+			time.Sleep(successLasts)
+			return h.check(t.Context(), func() error { return outcome })
+		}
+		check(t, after(ErrBusy))
+		h.doubt(lookup.NetworkSplit)
+		expect(t, after(ErrBusy), ErrTimedOut)
+		expect(t, after(ErrBusy), ErrTimedOut)
+		check(t, after(nil))
+		check(t, after(ErrBusy))
+	})
+}
+
 func TestACheckFailsOnceMostMembersAreGone(t *testing.T) {
 	t.Parallel()
 	nodes := testnet(t, 12).Nodes
