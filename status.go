@@ -37,6 +37,9 @@ type Status struct {
 	KnowsOthers bool
 	// NetworkSize estimates the serving peers, or is 0 if that is not known yet.
 	NetworkSize int
+	// NeededToSave is how many members must answer for a record to be saved. It goes by the most that the node has
+	// counted lately, since those who are missing may be beyond a partition.
+	NeededToSave int
 	// Listed counts the members around the node, and Silent those of them who have stopped answering.
 	Silent, Listed int
 	// Unheard is for how long no other peer has answered.
@@ -138,11 +141,12 @@ type Traffic struct{ Packets, Bytes uint64 }
 // Status returns how n is doing.
 func (n *Node) Status() Status {
 	var s dht.Status
-	var behindRouters, listed, silent int
+	var behindRouters, listed, silent, needed int
 	var lost bool
 	n.driver.Inspect(func(p *dht.Peer, now time.Time) {
 		s, behindRouters, lost = p.Status(now), p.BehindRouters(), p.Lost()
 		listed, silent = p.Attendance()
+		needed = p.NeededToSave()
 	})
 	s.Counters = n.driver.WithShards(s.Counters)
 	status := Status{
@@ -151,7 +155,7 @@ func (n *Node) Status() Status {
 		Waiting: s.Waiting, Missing: s.Missing,
 		TwinSeen: s.Twin.Signed, TwinAddress: cmp.Or(s.Twin.IPs[0], s.Twin.IPs[1]).Addr(),
 		Unheard: s.Unheard, Queued: s.Queued, Attacked: s.Attacked, Crowded: s.Crowded,
-		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed, StoreLost: lost,
+		Declined: s.Declined, Declining: s.Declining, Silent: silent, Listed: listed, StoreLost: lost, NeededToSave: needed,
 		BootstrapPeers: len(n.bootstrap()), ClockAhead: s.ClockAhead, DiskErr: s.DiskErr, Uptime: time.Since(n.started),
 		Sent: map[string]Traffic{}, Received: Traffic(s.Received), Dropped: map[string]uint64{},
 		Overload: Overload(s.Overload.String()), Outdated: s.Outdated, Objections: s.Objections, KnowsOthers: s.KnowsOthers, Introduction: s.Introduction,

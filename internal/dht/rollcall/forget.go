@@ -31,6 +31,9 @@ func (r *Roll) Follow(declared uint32) {
 	}
 }
 
+// Needed returns how many answers clear a bar on the roll.
+func (r *Roll) Needed(bar Bar) int { return int(bar(r.size())) + 1 }
+
 // Hinders reports whether the members who have lapsed are so many that a call fails for want of them.
 func (r *Roll) Hinders() bool {
 	n := r.listed()

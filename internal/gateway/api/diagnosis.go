@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -77,7 +78,7 @@ func (p patient) members() int {
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{
 	standing, viaGateways,
-	objections, badDisk, badClock, twin, unintroduced, mostlySilent, tooFewPeers, storeLost, outdated, failed,
+	objections, badDisk, badClock, twin, unintroduced, mostlySilent, tooFewPeers, tooFewAnswer, storeLost, outdated, failed,
 	storeFull, overloaded, attacked, crowded, copied, backupEnded, lapsed, unsaved, unsent, capped, otherVersion,
 }
 
@@ -203,7 +204,7 @@ func unreachable(p patient) *Finding {
 	works := "Publishing and lookups work."
 	if p.lookups != nil {
 		works = "Some members answer."
-	} else if p.members() < record.Quorum {
+	} else if p.members() < max(record.Quorum, p.NeededToSave) {
 		works = "Lookups work."
 	}
 	if p.Uptime < settling {
@@ -309,7 +310,7 @@ func mostlySilent(p patient) *Finding {
 
 // portsNeeded returns how many more peers strangers must be able to reach for records to be saved, if that is known.
 func (p patient) portsNeeded() int {
-	if p.Role == lanternway.Joining || p.cutOff() {
+	if p.Role == lanternway.Joining || p.cutOff() || tooFewAnswer(p) != nil {
 		return 0
 	}
 	return max(record.Quorum-p.members(), 0)
@@ -339,6 +340,20 @@ func tooFewPeers(p patient) *Finding {
 			connected, p.BehindRouters, f.Detail)
 	}
 	return f
+}
+
+// tooFewAnswer is for a community that has had so many members that a quorum of them does not do.
+func tooFewAnswer(p patient) *Finding {
+	unknown := p.Role == lanternway.Joining || p.cutOff() || p.Uptime < settling || p.Introduction.Waiting
+	if unknown || p.NeededToSave <= max(record.Quorum, p.members()) {
+		return nil
+	}
+	return &Finding{
+		"few-answer", levelWarning, "Saving needs more members to answer",
+		fmt.Sprintf("It takes %d of this community's members to save a record, and about %d answer. The rest may be beyond a split in the network. "+
+			"Records can be found meanwhile, and the node saves them by itself later.", p.NeededToSave, p.members()),
+		bringBack,
+	}
 }
 
 func overloaded(p patient) *Finding {
@@ -404,7 +419,7 @@ func lapsed(p patient) *Finding {
 
 // unsaved allows for the few records that are being renewed at any moment.
 func unsaved(p patient) *Finding {
-	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || p.cutOff() || tooFewPeers(p) != nil {
+	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || p.cutOff() || cmp.Or(tooFewPeers(p), tooFewAnswer(p)) != nil {
 		return nil
 	}
 	return &Finding{

@@ -8,6 +8,10 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 )
 
+// bringBack is what to do when too few members answer a roll call.
+const bringBack = `"lanternway members" shows who does not answer. Ask them to start their nodes, or if those run, mend the way to them. ` +
+	`If they are gone for good, run "lanternway forget" on a founder. They otherwise count for up to the network's longest lifetime.`
+
 // lookupsFail says why the test lookup has not settled, and what mends that. Its words name no address, since /healthz
 // shows them to anyone.
 func lookupsFail(p patient) *Finding {
@@ -38,8 +42,7 @@ func lookupsFail(p patient) *Finding {
 		f.Fix = `Wait a minute. If it lasts, get a link from a member whose node works, and run "lanternway join LINK".`
 	case is(lookup.NetworkSplit):
 		f.Title = "Lookups fail: the network may be split"
-		f.Fix = `"lanternway members" shows who does not answer. Ask them to start their nodes, or if those run, mend the way to them. ` +
-			"Members who have left stop counting after half an hour."
+		f.Fix = bringBack
 	case p.StoreLost && p.awaited == 0:
 		f.Title = "Lookups fail: this node may lack the community's records"
 		f.Fix = "Restore a recent data folder, or bring back an earlier member that others can reach. If there is none, " +

@@ -32,6 +32,9 @@ func TestDiagnosis(t *testing.T) {
 			p.lookups, p.awaited = &lanternway.UnsettledError{Reason: reason, Err: lanternway.ErrTimedOut}, awaited
 		}
 	}
+	answering := func(n, needed int) func(*patient) {
+		return func(p *patient) { p.Contacts, p.NetworkSize, p.NeededToSave, p.Unsaved = n-1, n, needed, 100 }
+	}
 	for _, tt := range []struct {
 		codes, says string
 		ail         func(*patient)
@@ -96,6 +99,15 @@ func TestDiagnosis(t *testing.T) {
 		{"serving silent", "None has answered", func(p *patient) { p.Unheard, p.KnowsOthers = 20*time.Second, true }},
 		{"serving silent", "None has answered", func(p *patient) { p.Unanswered, p.KnowsOthers = 4*time.Second, true }},
 		{"serving few-peers", "knows of 7", func(p *patient) { p.Contacts, p.NetworkSize, p.Unsaved = 6, 7, 100 }},
+		{"serving few-answer", "takes 13 of this community's members to save a record, and about 12", answering(12, 13)},
+		{"serving few-answer", "lanternway forget", answering(6, 13)},
+		{"serving unsaved", "", answering(13, 13)},
+		{"serving few-peers", "knows of 7", answering(7, 8)},
+		{"unreachable few-answer", "reachable Lookups work.", func(p *patient) {
+			answering(12, 13)(p)
+			p.Role = lanternway.Client
+		}},
+		{"lookups-fail serving", "lanternway forget", unsettled("network_split", 0)},
 		{"unreachable few-peers", "knows of 7", func(p *patient) { p.Role, p.Contacts, p.NetworkSize = lanternway.Client, 7, 7 }},
 		{"unreachable few-peers", "reachable Lookups work.", func(p *patient) { p.Role, p.Contacts, p.NetworkSize = lanternway.Client, 1, 1 }},
 		{"no-peers", "stopped answering", func(p *patient) { p.Role, p.Contacts, p.NetworkSize = lanternway.Client, 0, 1 }},
