@@ -1,6 +1,6 @@
 # The status did not say why a community could not save
 
-**Who found it.** A model that tested the operator's tools on real processes, just after [the roll call](../roll-call.md) was built.
+**Who found it.** A model that tested the operator's tools on real processes, just after [the roll call](../../roll-call.md) was built.
 
 **How it showed.** With 10 of 20 members gone, the status said that those who have left "stop counting after half an hour", where they count for up to 48 hours. While enough answered for lookups and too few for a save, it said "Reachable and serving", with a note that had no step. With 4 of 16 left it asked for 4 more open ports, where a save took 10 answers. `provide` advised waiting for more peers to join.
 
