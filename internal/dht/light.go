@@ -38,7 +38,7 @@ func newLight(now time.Time, cfg Config, saved iter.Seq[Entry]) (*Peer, error) {
 
 	finder := &p.reader.Finder
 	finder.Directory, finder.Link = p.guide, p.guide
-	finder.Vouchers, finder.Roll = link.Vouchers, nil
+	finder.Vouchers, finder.Roll, finder.Panel = link.Vouchers, nil, p.guide
 	p.ep.Serve, p.ep.Sent = func(*rpc.Inquiry) {}, p.guide.Sent
 	p.ep.Replied = func(from wire.Contact, reply *wire.Packet) {
 		if _, refused := reply.Body.(*wire.Refusal); !refused {

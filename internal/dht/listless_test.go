@@ -6,11 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-// These tests are about readers that have no list to draw a census from.
+// These tests are about readers that have no list to call the roll from.
 
 // savedFarBeyond returns a network whose first members have been cut off for a minute, and have saved content(0). They
 // stand far from it, so a reader's own requests show nothing. Nodes that are added later are on the other side, whose
@@ -58,5 +56,7 @@ func TestALightClientDeniesNothingThatIsSavedBeyondAPartition(t *testing.T) {
 	members := len(w.nodes)
 	start := w.lightClient(members, near[:7], near[0])
 	w.nodes[members].contact.Addr = publicV4(members)
-	knownbug.Shows(t, "no-list", start().denies(content(0)), "a saved key is not found")
+	if start().denies(content(0)) {
+		t.Error("a saved key is not found")
+	}
 }

@@ -416,6 +416,7 @@ func TestCachesDoNotDenyAKeyOnTheSmallSideOfAPartition(t *testing.T) {
 		}
 	}
 	reader := s.peers[0]
+	reader.callsRoll()
 	for i := range rpc.History {
 		reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%8 == 0)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -45,6 +46,12 @@ type peer struct {
 	reader  *query.Reader
 	adviser *Adviser
 	cache   *Cache
+}
+
+// callsRoll has p do so, as a whole peer does.
+func (p *peer) callsRoll() {
+	p.reader.Finder.Roll = rollcall.New(p.Env, p.Endpoint, p.cache.members)
+	p.reader.Finder.Roll.Assume()
 }
 
 func newScene() *scene {

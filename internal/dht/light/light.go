@@ -48,8 +48,8 @@ type Link struct {
 	Members int
 }
 
-// A Guide is a light client's lookup.Directory and lookup.Link. Its Table has empty lists, and only remembers who has
-// lied.
+// A Guide is a light client's lookup.Directory, lookup.Link and lookup.Panel. Its Table has empty lists, and only
+// remembers who has lied.
 type Guide struct {
 	*routing.Table
 	env  *env.Env
@@ -70,8 +70,15 @@ type Guide struct {
 	standsFor   time.Duration
 	// vouchedLate says that the voucher took longer to answer than lookups wait.
 	vouchedLate bool
+	// voucher is the last to have given the network's size.
+	voucher struct {
+		wire.Contact
+		size  float64
+		heard time.Time
+	}
 	// counted is when the last census began.
 	counted time.Time
+	calls   calls
 	// heard is when anyone last answered. refusals is by how many the entrances that refuse our clock lead.
 	heard    time.Time
 	refusals int
@@ -242,6 +249,7 @@ func (g *Guide) Replied(from wire.Contact, reply *wire.Packet) {
 		if body.Size > 0 && slices.Contains(g.link.Vouchers, from.Key) {
 			g.vouch(float64(body.Size), vouchedFor)
 			g.vouchedLate = late
+			g.voucher.Contact, g.voucher.size, g.voucher.heard = from, float64(body.Size), g.env.Now()
 		}
 		g.noteClaim(from, float64(body.Size))
 	case *wire.Answer:

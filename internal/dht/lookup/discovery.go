@@ -164,7 +164,7 @@ func (d *discovery) takeList(p *Peer, find *wire.Find, found *wire.Found, referr
 	p.Outcome, p.Named = Routed, len(found.Contacts)+len(found.Short)
 	found.Contacts = found.Contacts[:min(len(found.Contacts), find.MostNames())]
 	found.Short = found.Short[:min(len(found.Short), find.MostNames()-len(found.Contacts))]
-	found.Contacts = usable(found.Contacts, d.Env.Rules, d.Endpoint.Families)
+	found.Contacts = Usable(found.Contacts, d.Env.Rules, d.Endpoint.Families)
 	d.noteReferral(p, find, found, timely)
 	// One who lists a hot key's home names its holders, who have no uplink to spare for lists.
 	if (timely || len(d.lists.all) == 0) && !found.Advice.Hot() {
@@ -224,8 +224,8 @@ func (d *discovery) completeSamples() {
 	}
 }
 
-// usable returns the contacts that an honest lister could have sent. That gives each member one address.
-func usable(contacts []wire.Contact, rules network.Rules, families rpc.Families) []wire.Contact {
+// Usable returns the contacts that an honest lister could have sent. That gives each member one address.
+func Usable(contacts []wire.Contact, rules network.Rules, families rpc.Families) []wire.Contact {
 	var subnets network.SubnetCount
 	kept := contacts[:0]
 	for _, c := range contacts {
@@ -366,11 +366,11 @@ func (d *discovery) reuseAsProbe(c wire.Contact) bool {
 
 // pingSilent finds those of peers who answer pings and nothing else. Polls are pings, so those would otherwise keep a
 // lookup's sample below what the polls predict for ever.
-func (d *discovery) pingSilent(peers []*Peer, wait time.Duration) {
+func (d *discovery) pingSilent(peers []*Peer) {
 	for _, p := range peers {
 		if p.worthPinging() {
 			p.pinged = true
-			d.requests.Ask(p.Contact, &wire.Ping{}, wait, func(reply *wire.Packet, _ bool) { p.mute = !reply.Busy })
+			d.requests.Ask(p.Contact, &wire.Ping{}, 0, func(reply *wire.Packet, _ bool) { p.mute = !reply.Busy })
 		}
 	}
 }

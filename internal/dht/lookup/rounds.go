@@ -202,7 +202,7 @@ func (l *Lookup) askMoreListers() {
 	heardOut := e.heardOut()
 	pollsFareWell := !e.polls.strained && !e.polls.justFallen()
 	if l.round >= minRounds && pollsFareWell && !heardOut {
-		d.pingSilent(l.probes, 0)
+		d.pingSilent(l.probes)
 	}
 	// If a quorum is lacking only because members are catching up, more lists would take the uplinks that those need.
 	// If they are liars, they could as well have posed as replicas. A writer needs some probes all the same.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -55,6 +56,19 @@ type scene struct {
 	bridges []*rpctest.Node
 	// directory stands in for the scene's own, if it is set.
 	directory Directory
+	// panel, if set, has the asker call the roll.
+	panel Panel
+}
+
+// CallRoll makes a scene a Panel, whose members are the listers and the spares. It asks them, as if they were everyone.
+func (s *scene) CallRoll(call rollcall.Call, _ Listing, done func(passed bool)) (stop func()) {
+	panel, stopped := rpctest.Contacts(slices.Concat(s.listers, s.spares)), false
+	s.us.Endpoint.CallAll(call.Job, panel, &wire.Find{Point: point}, func(replies map[wire.Contact]*wire.Packet) {
+		if !stopped {
+			done(float64(len(replies)) > call.Bar(float64(len(panel))))
+		}
+	})
+	return func() { stopped = true }
 }
 
 func newScene() *scene { return sceneIn(rpctest.New(1)) }
@@ -163,6 +177,7 @@ func (s *scene) Spare(keyspace.Point) routing.Route {
 func (s *scene) finder() Finder {
 	guides := func() []membership.Guide { return slices.Clone(s.guides) }
 	f := Finder{Env: s.us.Env, Endpoint: s.us.Endpoint, Directory: cmp.Or[Directory](s.directory, s), Guides: guides, Bridges: &s.refusals}
+	f.Panel = s.panel
 	if s.link != nil {
 		f.Link, f.View = s.link, s.link.View
 	}

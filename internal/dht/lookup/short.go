@@ -113,7 +113,7 @@ func (d *discovery) match(list *list, peers []*Peer) {
 // extend adds a step's contact to a list, if an honest lister could still have sent that list.
 func (d *discovery) extend(list *list, step Step) {
 	contacts := append(contactsOf(list.names, anyone), step.Contact)
-	if len(list.names) < wire.MaxNames && len(usable(contacts, d.Env.Rules, d.Endpoint.Families)) > len(list.names) {
+	if len(list.names) < wire.MaxNames && len(Usable(contacts, d.Env.Rules, d.Endpoint.Families)) > len(list.names) {
 		p := d.lists.peerFor(d.plan.Point, step)
 		p.namers++
 		list.names, d.lists.fresh = append(list.names, p), true

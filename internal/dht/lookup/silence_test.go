@@ -94,6 +94,7 @@ func TestAnAnswerIsWholeOnlyIfItsHomeAndMostOfTheNetworkAreHeard(t *testing.T) {
 		{"a small side, and a home that has many Sybils", 14, 3, false},
 	} {
 		s := newScene()
+		s.panel = s
 		s.assumePolls(c.tenths)
 		serve(slices.Concat(s.members[c.home:], s.beyond[len(s.beyond)*c.tenths/10:]), rpctest.Silent)
 		s.leave(2*c.tenths, rpctest.Silent)
@@ -167,6 +168,7 @@ func TestPlacedIDsDoNotSettleALookupInTheFirstSecondsOfAnOverload(t *testing.T) 
 
 func TestPollsThatWereNeverMadeDoNotShowThatTheNetworkIsThere(t *testing.T) {
 	s := newScene()
+	s.panel = s
 	serve(slices.Concat(s.members[13:], s.beyond), rpctest.Silent)
 	s.leave(8, rpctest.Silent)
 	s.us.Endpoint.Gauge.Begin()

@@ -39,9 +39,7 @@ const (
 	lateReplies
 	// particularPeers are being asked apart from the rounds. They are sources, or a newcomer's bootstrap peers.
 	particularPeers
-	// pings may show that the silent are there after all. The lookup is settled, but seems to have met a partition.
-	pings
-	// rollCall may show that the peer's side is large enough. The lookup is settled too.
+	// rollCall may show that the peer's side is large enough. The lookup is settled.
 	rollCall
 )
 
@@ -57,9 +55,6 @@ func judge(e *evidence) (v Verdict) {
 		v.Unsettled, v.awaits = e.whyUnheard(), nothing
 	}
 	v.Partial, v.Lasting = e.whyPartial()
-	if v.Settled() && v.Partial == NetworkSplit && e.needsPings() {
-		v.awaits = pings
-	}
 	if v.Settled() && v.awaits == nothing && e.awaitsRoll() {
 		v.awaits = rollCall
 	}

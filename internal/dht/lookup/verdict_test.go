@@ -79,7 +79,7 @@ func (s story) evidence() *evidence {
 		}
 	}
 	e.trail.steps = append(e.trail.steps, e.members...)
-	e.roll = attendance{possible: true, ready: true, stage: passed}
+	e.roll = attendance{ready: true, stage: passed}
 	if s.outnumbered {
 		e.roll.stage = failed
 	}
@@ -291,9 +291,6 @@ var pairs = map[string]verdictCase{
 	"E, until the roll is called":       {story{members: of(24, "r"), adjust: at(uncalled)}, incomplete, NetworkSplit},
 	"E, until the silent have been asked after that": {
 		story{members: of(16, "r", 8, "."), adjust: at(recalling)}, incomplete, NetworkSplit,
-	},
-	"E, for a reader without a list": {
-		story{members: of(16, "r", 8, "."), size: 24, adjust: func(e *evidence) { e.roll = attendance{} }}, open, NoReason,
 	},
 }
 

@@ -17,7 +17,7 @@ import (
 func (e *evidence) whyPartial() (why Reason, lasting bool) {
 	lost := e.view.Lost || 2*e.count(func(p *Peer) bool { return p.Replica && p.Lost }) > e.count(isReplica)
 	switch {
-	case e.mayBeSplit() && e.roll.possible && !e.roll.ready:
+	case e.mayBeSplit() && !e.roll.ready:
 		return UnverifiedNetwork, false
 	case e.mayBeSplit():
 		return NetworkSplit, true

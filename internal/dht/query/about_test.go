@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -27,8 +28,12 @@ func TestAReadingAboutOwnersHasTheNewestVersionOfEach(t *testing.T) {
 			s.hold(s.nodes[3:], older...)
 			s.holdBehind(s.nodes[:3], newer...)
 		},
-		"seven are silent":   func(s *scene, _, _ []record.Record) { serve(s.nodes[:7], rpctest.Silent) },
-		"a third are silent": func(s *scene, _, _ []record.Record) { serve(s.nodes[:8], rpctest.Silent) },
+		"seven are silent": func(s *scene, _, _ []record.Record) { serve(s.nodes[:7], rpctest.Silent) },
+		"eleven are silent": func(s *scene, _, _ []record.Record) {
+			s.Finder.Roll = rollcall.New(s.Finder.Env, s.Finder.Endpoint, s.members)
+			s.Finder.Roll.Assume()
+			serve(s.nodes[:11], rpctest.Silent)
+		},
 		"eleven bluff": func(s *scene, _, newer []record.Record) {
 			serve(s.nodes[:11], func(q *rpc.Inquiry) {
 				a := &wire.Answer{Replica: true}
@@ -62,7 +67,7 @@ func TestAReadingAboutOwnersHasTheNewestVersionOfEach(t *testing.T) {
 			}
 			a, _ := s.read(q)
 			settled := (a.Err == nil || errors.Is(a.Err, ErrNotFound)) && !a.Unsure
-			maySave := name == "a third are silent" // They could have saved a withdrawal beyond a partition.
+			maySave := name == "eleven are silent" // They could have saved a withdrawal beyond a partition.
 			if got := among(slices.Concat(a.Records, a.Dead), newer[:named]); settled == maySave || got != named {
 				t.Errorf("when %s, %d of %d owners are up to date (%v, unsure: %t)", name, got, named, a.Err, a.Unsure)
 			}

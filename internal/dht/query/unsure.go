@@ -106,12 +106,18 @@ func (g *Reading) renewalMayBeLate(page []record.Record) bool {
 // lacksRollCall reports whether a page was read as one with records, and nothing else keeps it from being
 // called whole. Such a reading does less to rule out a partition, and a spot check does nothing.
 func (g *Reading) lacksRollCall(partial Reason) bool {
-	otherDoubt := partial != lookup.NoReason && partial != lookup.NetworkSplit
+	otherDoubt := partial != lookup.NoReason && partial != lookup.NetworkSplit && partial != lookup.UnverifiedNetwork
 	onlyHome := !g.tally.cached && g.search == nil && len(g.query.About) == 0
 	if g.stopped || otherDoubt || !onlyHome {
 		return false
 	}
 	return g.home == nil || g.home.SkippedRoll()
+}
+
+// takesRollCall reports whether the page is to wait for one in any case. A light client may spare a first page that,
+// so it does not spare a caller who has followed the cursor.
+func (g *Reading) takesRollCall() bool {
+	return g.needsRollCall || (g.Finder.Panel != nil && g.tally.page.After > 0)
 }
 
 // groupFellShort reports whether too few caches have answered for a page to be whole. Their home may be sure of it.
