@@ -133,3 +133,23 @@ func TestASpotCheckThatNobodyAnswersGivesNoAnswer(t *testing.T) {
 		t.Error("a reader that is cut off has settled")
 	}
 }
+
+func TestASpotCheckDoesNotCallAPageWholeBeyondWhichARecordHasBeenSaved(t *testing.T) {
+	t.Parallel()
+	d := newDivide(t, 50)
+	reader := d.near[0]
+	d.near[1].save(provide(0))
+	read := func() {
+		t.Helper()
+		if r := reader.reread(); len(r.Records) != 1 || r.Next.After != 0 {
+			t.Fatalf("a lookup gave %d records, the cursor %v and %v", len(r.Records), r.Next, r.Err)
+		}
+	}
+	read()
+	read()
+	d.split()
+	// The far side may save from now on.
+	if r := reader.reread(); len(r.Records) != 1 || r.Next.After == 0 {
+		t.Errorf("a lookup gave %d records, the cursor %v and %v", len(r.Records), r.Next, r.Err)
+	}
+}

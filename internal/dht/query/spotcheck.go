@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/timer"
@@ -18,7 +19,8 @@ import (
 //
 // The promise of freshness rests on the earlier reading alone. An update that is a minute old was saved before that
 // began, and too few were unheard to be its signers. The spot check is for the reader who expects
-// to see an update at once, as it nearly always does from an ordinary reading.
+// to see an update at once, as it nearly always does from an ordinary reading. A page that says that the key has no
+// other owners takes a roll call too, since a partition may have begun since.
 
 const (
 	// agreedFor is how long after a reading began it may be repeated by spot checks.
@@ -180,20 +182,31 @@ func (g *Reading) spotCheck() bool {
 	if a == nil || len(a.holders) == 0 || !g.maySpotCheck() {
 		return false
 	}
-	if g.lacksOwn(a) {
-		return false
+	awaitsRoll := a.whole && !g.query.Key.HasOneOwner()
+	if g.lacksOwn(a) || (awaitsRoll && g.Finder.Panel != nil) {
+		return false // A light client calls the roll through a lookup's listers.
 	}
 	// Other readings may change the agreement meanwhile.
 	a = &agreement{versions: slices.Clone(a.versions), whole: a.whole, holders: a.holders}
 	var answers [spotChecks]*wire.Answer
 	ep, refuted := g.Finder.Endpoint, false
-	g.checking = ep.Fanout(g.job, func() {
-		if !slices.Contains(answers[:], nil) {
-			g.confirm(a, answers[:])
-		} else if refuted || !g.checking.Waiting() {
+	review := func() {
+		switch heard := !slices.Contains(answers[:], nil); {
+		case refuted, !heard && !g.checking.Waiting():
 			g.readInFull()
+		case heard && !awaitsRoll:
+			g.confirm(a, answers[:])
 		}
-	})
+	}
+	g.checking, g.leaveRoll = ep.Fanout(g.job, review), func() {}
+	if roll := g.Finder.Roll; roll == nil {
+		awaitsRoll = false
+	} else if awaitsRoll {
+		g.leaveRoll = roll.Call(rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Since: g.began}, func(passed bool) {
+			awaitsRoll, refuted = false, refuted || !passed
+			review()
+		})
+	}
 	get := &wire.Get{Point: g.query.Key.Point(g.env.Network, 0), Page: g.tally.page, Optional: true, Short: true}
 	for i, holder := range a.holders {
 		// Giving up early is safe, and bounds what a holder gains by stalling.
@@ -219,7 +232,7 @@ func (g *Reading) lacksOwn(a *agreement) bool {
 
 // confirm ends a reading whose spot check has found no change. The holders' answers give the owners their order.
 func (g *Reading) confirm(a *agreement, answers []*wire.Answer) {
-	g.checking.Close()
+	g.endSpotCheck()
 	for i, answer := range answers {
 		answer.Records = nil // We have them all.
 		g.tally.heard(&lookup.Peer{Step: lookup.Step{Contact: a.holders[i]}}, &wire.Get{}, answer)
@@ -242,9 +255,16 @@ func (g *Reading) confirm(a *agreement, answers []*wire.Answer) {
 
 // readInFull goes on with an ordinary reading, and has all others do so until that has ended.
 func (g *Reading) readInFull() {
-	g.checking.Close()
+	g.endSpotCheck()
 	if a := g.agreement(); a != nil {
 		a.holders = nil
 	}
 	g.begin()
+}
+
+func (g *Reading) endSpotCheck() {
+	if g.checking != nil {
+		g.checking.Close()
+		g.leaveRoll()
+	}
 }
