@@ -214,8 +214,8 @@ func (a *asker) take(p *Peer, question wire.Request, reply *wire.Packet) {
 	// One that is catching up may hold its records back, and a first question has room for only a short one.
 	holdsBack := (answer.Filling && answer.Unsure) || len(answer.Records) < len(answer.Page)+len(answer.Others)
 	p.toldAll = p.toldAll || !holdsBack
+	p.hasPage = a.plan.Goal.reads() && len(answer.Page) > 0
 	if a.plan.Goal == Read {
-		p.hasPage = len(answer.Page) > 0
 		a.noteSources(p, answer)
 	}
 }
