@@ -30,7 +30,7 @@ type Listing struct {
 func (l *Lookup) callPanel() {
 	if l.stage == uncalled {
 		l.stage = calling
-		call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Since: l.began}
+		call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Witnesses: true, Since: l.began}
 		// All its requests have left before the first wave.
 		l.leaveRoll = l.Panel.CallRoll(call, l.listing(), func(enough bool) { l.called(enough, 1) })
 	}

@@ -202,7 +202,8 @@ func (g *Reading) spotCheck() bool {
 	if roll := g.Finder.Roll; roll == nil {
 		awaitsRoll = false
 	} else if awaitsRoll {
-		g.leaveRoll = roll.Call(rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Since: g.began}, func(passed bool) {
+		call := rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Witnesses: true, Since: g.began}
+		g.leaveRoll = roll.Call(call, func(passed bool) {
 			awaitsRoll, refuted = false, refuted || !passed
 			review()
 		})
