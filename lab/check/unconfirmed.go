@@ -46,11 +46,30 @@ func (l *lookup) unconfirmedAll(n *network, all owners) bool {
 }
 
 // answersUnconfirmed reports whether l's unconfirmed records are enough to show that o's is not lost. They are only
-// where most of the home has been away. Anywhere else a saved record is owed a settled answer.
+// where most of the home has been away, or the reader hears a small part of the network. Anywhere else a saved record
+// is owed a settled answer.
 func (k *key) answersUnconfirmed(n *network, l *lookup, o *owner) bool {
 	p := newPage(n, l.Unconfirmed, l.limit())
 	shown := p.has(o.id) || (p.full() && len(p.honest) > 0)
-	return shown && n.mostlyAway(k.point, l.Start)
+	return shown && (n.mostlyAway(k.point, l.Start) || n.outnumbered(l.Call))
+}
+
+// smallPart is the third of the members that a reader must hear to settle a record, with a panel's margin.
+const smallPart = 0.38
+
+// outnumbered reports whether the honest members whom a caller can reach are a small part of the most that it may ever
+// have listed. The rest look like the larger side of a partition, until all that they could have saved has expired.
+func (n *network) outnumbered(c history.Call) bool {
+	heard := countOf(n.servers, func(p *peer) bool {
+		return p.awakeThroughout(c.Start, c.End) && n.connected(c.Peer, p.ID, c.Start, c.End)
+	})
+	for t := c.Start; t > max(c.Start-longestLifetime, -leastLapse); t -= leastLapse {
+		listed := len(n.liars) + countOf(n.servers, func(p *peer) bool { return p.awakeDuring(t-mostLapse, t) })
+		if float64(heard) <= smallPart*float64(listed) {
+			return true
+		}
+	}
+	return false
 }
 
 // mostlyAway reports whether most of the honest members of a home, as it is at t, may still be waiting for those who

@@ -39,6 +39,9 @@ func (g *Guide) CallRoll(call rollcall.Call, s lookup.Listing, done func(passed 
 	return func() { g.calls.drop(c) }
 }
 
+// Linked returns the count in the link, or what stands in for it.
+func (g *Guide) Linked() float64 { return g.linkSize() }
+
 func (cs *calls) drop(c *caller) {
 	cs.waiting = slices.DeleteFunc(cs.waiting, func(other *caller) bool { return other == c })
 }
@@ -81,6 +84,9 @@ func (g *Guide) advanceCalls() {
 // that the network has really shrunk since the link was made.
 func (p *panel) passes(c *caller, margin float64) bool {
 	bar, linked := c.Bar(p.size), p.g.linkSize()
+	if !c.Witnesses && p.clears(hasReplied, c.Bar(max(p.size, linked)), margin) {
+		return true
+	}
 	if p.voucher == nil || !p.voucher.sound {
 		bar = max(bar, min(threat.Plenty*linked, c.Bar(linked)))
 	}

@@ -42,6 +42,7 @@ type evidence struct {
 	// bootstrap peer may yet show it more.
 	sparse, awaitsGuide bool
 	roll                attendance
+	side                side
 	// empty says that most who have answered have nothing, or that the Plan expects nothing. whole is as in a Plan.
 	empty, whole bool
 	// The keys are as in a Finder.
@@ -68,7 +69,7 @@ func (l *Lookup) evidence() evidence {
 		shown: a.shown, sources: a.sources, crossing: a.crossing,
 		inRound: l.pause.Running(), overdue: !l.deadline.Running(),
 		view: l.View(), self: l.Env.Self.Position, sparse: d.sparse(), awaitsGuide: d.guidance.pending,
-		vouchers: l.Vouchers, roll: l.attendance(), whole: l.plan.Whole,
+		vouchers: l.Vouchers, roll: l.attendance(), side: l.ownSide(), whole: l.plan.Whole,
 	}
 	e.empty = l.plan.Empty || 2*count(e.members, func(p *Peer) bool { return p.hasPage }) < e.members.answered()
 	e.view.Trust, e.isCutOff = d.trust, l.cutOff || e.view.CutOff(l.began)

@@ -15,6 +15,8 @@ const fewToCall = 128
 type Panel interface {
 	// CallRoll is as rollcall.Roll.Call.
 	CallRoll(call rollcall.Call, from Listing, done func(passed bool)) (stop func())
+	// Linked returns the count in the client's link, which stands in for a roll.
+	Linked() float64
 }
 
 // A Listing is what a lookup has learned of the network.
@@ -30,9 +32,7 @@ type Listing struct {
 func (l *Lookup) callPanel() {
 	if l.stage == uncalled {
 		l.stage = calling
-		call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Witnesses: true, Since: l.began}
-		// All its requests have left before the first wave.
-		l.leaveRoll = l.Panel.CallRoll(call, l.listing(), func(enough bool) { l.called(enough, 1) })
+		l.leaveRoll = l.call(rollcall.Call{Bar: rollcall.ToDeny, Witnesses: true}, l.called)
 	}
 }
 

@@ -73,11 +73,19 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	call := rollcall.Call{Job: l.job, Bar: rollcall.ToDeny, Witnesses: true, Since: l.began}
-	l.leaveRoll = l.Roll.Call(call, func(enough bool) { l.called(enough, l.Roll.Waves()) })
+	l.leaveRoll = l.call(rollcall.Call{Bar: rollcall.ToDeny, Witnesses: true}, l.called)
 }
 
-// called takes the outcome of the roll call, and the wave of pings that has decided it.
+// call makes a roll call for l, and tells done its outcome and the wave of pings that has decided it.
+func (l *Lookup) call(c rollcall.Call, done func(enough bool, wave int)) (stop func()) {
+	c.Job, c.Since = l.job, l.began
+	if l.Panel != nil {
+		// All its requests have left before the first wave.
+		return l.Panel.CallRoll(c, l.listing(), func(enough bool) { done(enough, 1) })
+	}
+	return l.Roll.Call(c, func(enough bool) { done(enough, l.Roll.Waves()) })
+}
+
 func (l *Lookup) called(enough bool, wave int) {
 	l.stage = failed
 	if enough {
@@ -91,11 +99,7 @@ func (l *Lookup) called(enough bool, wave int) {
 // there is anyone to wait for.
 func (l *Lookup) recallSilent() (waits bool) {
 	if l.stage == counted && (l.Roll == nil || !l.Roll.Needless(rollcall.ToDeny)) {
-		for _, p := range l.Members() {
-			if !p.Replied() && p.Outcome == Waiting && p.afterWave < l.passedWith {
-				l.asker.askAgain(p, l.timeout(nil))
-			}
-		}
+		l.askSilentSince(l.passedWith)
 		l.stage = recalling
 	}
 	if l.stage < counted {
@@ -106,4 +110,12 @@ func (l *Lookup) recallSilent() (waits bool) {
 		l.stage = passed
 	}
 	return waits
+}
+
+func (l *Lookup) askSilentSince(wave int) {
+	for _, p := range l.Members() {
+		if !p.Replied() && p.Outcome == Waiting && p.afterWave < wave {
+			l.asker.askAgain(p, l.timeout(nil))
+		}
+	}
 }

@@ -60,6 +60,8 @@ type scene struct {
 	panel Panel
 }
 
+func (*scene) Linked() float64 { return size }
+
 // CallRoll makes a scene a Panel, whose members are the listers and the spares. It asks them, as if they were everyone.
 func (s *scene) CallRoll(call rollcall.Call, _ Listing, done func(passed bool)) (stop func()) {
 	panel, stopped := rpctest.Contacts(slices.Concat(s.listers, s.spares)), false

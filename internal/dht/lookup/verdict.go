@@ -21,7 +21,9 @@ type Verdict struct {
 	Partial Reason
 	// Lasting says that the reason for Partial cannot end within a call.
 	Lasting bool
-	awaits  awaited
+	// Outnumbered says that a settled reader has heard too little of the network to call what it has found the newest.
+	Outnumbered bool
+	awaits      awaited
 }
 
 // Settled reports whether the newest versions that were shown may be returned as the newest that there are.
@@ -41,6 +43,8 @@ const (
 	particularPeers
 	// rollCall may show that the peer's side is large enough. The lookup is settled.
 	rollCall
+	// sideCall may show that the peer is not Outnumbered.
+	sideCall
 )
 
 // judge is the one rule by which a lookup ends. It is the same for a quorum, a last survivor and a group of caches, and
@@ -57,6 +61,10 @@ func judge(e *evidence) (v Verdict) {
 	v.Partial, v.Lasting = e.whyPartial()
 	if v.Settled() && v.awaits == nothing && e.awaitsRoll() {
 		v.awaits = rollCall
+	}
+	v.Outnumbered = v.Settled() && e.outnumbered()
+	if v.Outnumbered && v.awaits == nothing && e.side.stage <= calling {
+		v.awaits = sideCall
 	}
 	return v
 }
