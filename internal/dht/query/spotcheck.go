@@ -20,7 +20,7 @@ import (
 // The promise of freshness rests on the earlier reading alone. An update that is a minute old was saved before that
 // began, and too few were unheard to be its signers. The spot check is for the reader who expects
 // to see an update at once, as it nearly always does from an ordinary reading. A page that says that the key has no
-// other owners takes a roll call too, since a partition may have begun since.
+// other owners takes a roll call as it does in an ordinary reading, since a partition may have begun since.
 
 const (
 	// agreedFor is how long after a reading began it may be repeated by spot checks.
@@ -199,7 +199,7 @@ func (g *Reading) spotCheck() bool {
 		}
 	}
 	g.checking, g.leaveRoll = ep.Fanout(g.job, review), func() {}
-	if roll := g.Finder.Roll; roll == nil {
+	if roll := g.Finder.Roll; roll == nil || (roll.Large() && roll.SeemsWhole(1)) {
 		awaitsRoll = false
 	} else if awaitsRoll {
 		call := rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Witnesses: true, Since: g.began}
