@@ -16,8 +16,8 @@ type attendance struct {
 	// ready is false for a newcomer, until its list has come, and for a light client whose panel would be dear.
 	ready bool
 	stage stage
-	// glanced says that the page has records, and needs no roll call.
-	glanced bool
+	// glanced says that the page has records, and needs no roll call. cramped is as in lacksRoomToCall.
+	glanced, cramped bool
 }
 
 type stage uint8
@@ -55,7 +55,7 @@ func (e *evidence) mayBeSplit() bool {
 // neither for a newcomer's list nor for a slow call, and is then returned with a cursor.
 func (e *evidence) awaitsRoll() bool {
 	open := e.roll.stage <= calling
-	prompt := e.roll.ready && e.age() < rpc.ReplyWait
+	prompt := e.roll.ready && !e.roll.cramped && e.age() < rpc.ReplyWait
 	return open && (e.empty || (e.whole && prompt && !e.roll.glanced))
 }
 
@@ -69,8 +69,11 @@ func (l *Lookup) attendance() attendance {
 	case l.Roll == nil:
 		return attendance{ready: true, stage: passed}
 	}
-	return attendance{ready: l.Roll.Ready(), stage: l.stage}
+	return attendance{ready: l.Roll.Ready(), cramped: l.lacksRoomToCall(), stage: l.stage}
 }
+
+// lacksRoomToCall reports whether the peer's uplink is dropping packets, so that pings would only displace records.
+func (l *Lookup) lacksRoomToCall() bool { return l.stage == uncalled && l.Endpoint.Overload() == rpc.Link }
 
 // callRoll calls it, unless that has been done.
 func (l *Lookup) callRoll() {
