@@ -106,7 +106,9 @@ func (d *round) goOn(served []*caller) {
 	passWith := func(margin float64) bool {
 		return slices.ContainsFunc(served, func(c *caller) bool { return d.passes(c.Call, margin) })
 	}
-	mayGrow := !d.everyone && d.seats < fullPanel && !d.overflowed()
+	// More seats would not help while the peer's own uplink drops the pings. The silent are asked again first.
+	dropping := d.overflowed() || (d.r.ep.Overload() == rpc.Link && (d.grown || lossy))
+	mayGrow := !d.everyone && d.seats < fullPanel && !dropping
 	grows := joined || d.waves == 0 || (mayGrow && passWith(-deviations))
 	retries := d.waves < leastWaves || d.grown || lossy
 	if !d.scouting && d.waves < mostWaves && (grows || retries) {
