@@ -3,10 +3,13 @@
 package dht
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -81,4 +84,46 @@ func deniesAfterOutageAndPartition(t *testing.T, members, cutOff, dead, liars in
 		t.Error("a reader that has not counted before denies the key too")
 	}
 	return denies
+}
+
+// pagesAsItParts returns how many of the 56 readers on the smaller side give a page that lacks a saved owner and has no
+// cursor, some time after a large network has been parted. So many of the key's 24 closest members are beyond it.
+func pagesAsItParts(t *testing.T, beyond int, after time.Duration) (lacking int) {
+	const members, cutOff, liars = 150, 64, 30
+	w := newPublicWorld(t, members, nil)
+	closest := w.closest(content(0))
+	others := closest[membership.HomeSize:]
+	rand.New(w.rand).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	far := slices.Concat(closest[:beyond], others[:cutOff-beyond])
+	w.nodes = slices.Concat(far, closest[beyond:membership.HomeSize], others[cutOff-beyond:])
+	w.nodes[cutOff].save(provide(0))
+	w.part(members, cutOff, liars)
+	saved := w.nodes[0].save(provide(0))
+	w.run(after)
+	var calls []Call
+	readers := w.nodes[cutOff : members-liars]
+	for _, n := range readers {
+		calls = append(calls, n.Find(n.clock(), Search{Keys: []record.Key{content(0)}, Limit: 20}))
+		n.drain()
+	}
+	for i, n := range readers {
+		if r := n.await(calls[i]); r.Err == nil && r.Cursor == "" && !slices.Contains(r.Records, saved) {
+			lacking++
+		}
+	}
+	return lacking
+}
+
+func TestAPageIsNotCalledWholeAsALargeNetworkPartsAcrossItsHolders(t *testing.T) {
+	t.Parallel()
+	if lacking := pagesAsItParts(t, 10, time.Minute); lacking > 0 {
+		t.Errorf("%d pages have no cursor, and lack the owner beyond the partition", lacking)
+	}
+}
+
+// Neither the key's holders nor the few polls of an idle reader show the partition.
+func TestAPageIsNotCalledWholeAsALargeNetworkPartsBesideItsHolders(t *testing.T) {
+	t.Parallel()
+	lacking := pagesAsItParts(t, 1, time.Minute)
+	knownbug.Shows(t, "first-seconds", lacking > 0, "a page has no cursor, and lacks the owner beyond the partition")
 }

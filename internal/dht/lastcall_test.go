@@ -78,3 +78,12 @@ func TestALongPartitionThatHealsDuringALookupCausesNoDenial(t *testing.T) {
 		t.Error("a saved key is not found")
 	}
 }
+
+func TestASilentHolderIsWaitedForOnlyOnceIfTheFirstPingsAreEnough(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	saved := w.nodes[1].save(provide(0))
+	closest := w.closest(saved.Key())
+	kill(closest[1:3])
+	closest[39].expectWithin(400*time.Millisecond, saved.Key(), saved)
+}

@@ -121,7 +121,7 @@ func (r *Roll) tell() {
 	for _, c := range slices.Clone(r.callers) {
 		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
 			r.drop(c)
-			r.failed = !passed
+			r.suspects = !passed
 			c.done(passed)
 		}
 	}

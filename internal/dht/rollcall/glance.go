@@ -13,7 +13,10 @@ func (r *Roll) Large() bool { return r.members.Size() > 2*firstPanel }
 // SeemsWhole reports whether nothing hints at a partition: not the peer's list, its latest call, its polls, or the
 // share of some members that has just answered.
 func (r *Roll) SeemsWhole(share float64) bool {
-	g := &r.ep.Gauge
-	steady := r.kept > 0 && !r.Short() && !r.failed
-	return steady && min(share, g.ResponseRate()) >= max(usualPart*g.SteadyRate(), leastShare)
+	steady := r.kept > 0 && !r.Short() && !r.suspects
+	return steady && !r.isFall(min(share, r.ep.Gauge.ResponseRate()))
+}
+
+func (r *Roll) isFall(share float64) bool {
+	return share < max(usualPart*r.ep.Gauge.SteadyRate(), leastShare)
 }

@@ -66,8 +66,8 @@ type Roll struct {
 	waves   int
 	callers []*caller
 	wake    timer.Timer
-	// failed says that the latest call has.
-	failed bool
+	// suspects says that a call has failed or the polls have fallen, and no call has passed since.
+	suspects bool
 }
 
 // New returns the Roll of a peer that has none yet.
@@ -107,6 +107,7 @@ func (r *Roll) Tick() {
 	if !r.Ready() {
 		return
 	}
+	r.suspects = r.suspects || r.isFall(r.ep.Gauge.ResponseRate())
 	r.follow()
 	now, agreed := r.env.AgreedNow()
 	if !r.Short() {

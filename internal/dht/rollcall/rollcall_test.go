@@ -99,6 +99,21 @@ func TestALargeNetworkIsCalledThroughAPanel(t *testing.T) {
 	}
 }
 
+func TestAFirstPanelThatIsLuckyByThreeDeviationsIsNotEnough(t *testing.T) {
+	s, heard := newScene(3000), 0
+	s.Assume()
+	for _, node := range s.members {
+		node.Serve = func(q *rpc.Inquiry) {
+			if heard++; heard <= 51 {
+				q.Reply(&wire.Pong{})
+			}
+		}
+	}
+	if s.passes(ToDeny) {
+		t.Error("51 members of 3,000 deny")
+	}
+}
+
 func TestOnlyPingsFromAfterACallCountForIt(t *testing.T) {
 	s := newScene(40)
 	s.Call(Call{Job: new(rpc.Job), Bar: ToSave, Since: s.Now()}, func(bool) {})

@@ -15,8 +15,9 @@ const (
 	// A large network is called through a panel. That has firstPanel seats, which settles most calls on an ordinary
 	// day, and grows up to fullPanel while the outcome is in doubt.
 	firstPanel, fullPanel = 64, 1024
-	// deviations is by how many standard deviations a panel must clear a bar.
-	deviations = 3.0
+	// deviations is by how many standard deviations a panel must clear a bar. One that can still grow must by
+	// earlyDeviations, since a peer keeps its panel, and one in 500 would pass each call just below the bar.
+	deviations, earlyDeviations = 3.0, 4.0
 	// A call fails only after leastWaves of pings. They go on up to mostWaves while over lossyShare of the silent answer.
 	leastWaves, mostWaves, lossyShare = 3, 6, 0.15
 )
@@ -87,6 +88,9 @@ func (d *round) passes(c Call, margin float64) bool {
 func (d *round) clears(seats int, bar, margin float64) bool {
 	if d.seats == 0 || bar >= d.size {
 		return false
+	}
+	if d.seats < fullPanel {
+		margin *= earlyDeviations / deviations
 	}
 	if !d.everyone {
 		share := max(bar, 0) / d.size
