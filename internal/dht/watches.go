@@ -19,6 +19,7 @@ type watches struct {
 func (p *Peer) assembleWatches() {
 	w := &p.watches
 	w.Watcher = watching.NewWatcher(p.env, p.ep, p.roll.Members, p.table)
+	w.Roll = p.rollCall
 	w.courier = watching.NewCourier(w.Watcher, p.witness)
 	w.register = watching.NewRegister(p.env, w.courier.Send)
 	p.checker.BeginPage = w.Begin

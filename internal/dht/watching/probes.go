@@ -107,11 +107,12 @@ func (w *watch) check(p *page, left int, worst verdict) {
 		w.tellCallers()
 	default:
 		w.draw(func(holders []wire.Contact, few bool) {
+			oneSided := few || !w.Roll.SeemsWhole(1)
 			w.askAll(holders, p, func(v verdict) {
 				switch {
 				case v == unknown || v == disputed:
 					w.check(p, left-1, max(worst, v))
-				case v == tentative || few || p.unprovable:
+				case v == tentative || oneSided || p.unprovable:
 					if w.isShown(p) {
 						w.poll()
 					}

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/query"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
@@ -34,6 +35,9 @@ var ErrTooMany = fmt.Errorf("it watches %d keys already", MaxWatches)
 
 // A Watcher keeps one peer's watches.
 type Watcher struct {
+	// Roll tells when the peer may be on the small side of a partition, whose holders would confirm any page.
+	Roll *rollcall.Roll
+
 	env     *env.Env
 	ep      *rpc.Endpoint
 	members *membership.Members
