@@ -25,7 +25,7 @@ const (
 	drift = 1.0 / 32
 	// reviewGap is the least time between two calls that only serve to lower the roll.
 	reviewGap = 2 * time.Minute
-	// rollKey is on the shelf disk.Peers. It has the roll, and then the dates of its wait and of declared, in Unix seconds.
+	// rollKey is on the shelf disk.Peers. It has the roll, the dates of its wait, and declared.
 	rollKey = "roll"
 )
 
