@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 	"github.com/lanternway/lanternway/internal/network"
 	"github.com/lanternway/lanternway/internal/record"
@@ -247,6 +248,12 @@ func wayIn(p patient) string {
 func badDisk(p patient) *Finding {
 	if p.DiskErr == nil {
 		return nil
+	}
+	if errors.Is(p.DiskErr, files.ErrNotOurs) {
+		return &Finding{
+			"disk", levelProblem, "The data folder has changed", fmt.Sprintf("The node refuses what needs the disk: %v.", p.DiskErr),
+			"Mount its disk again if that has gone, or " + afterRestore + ".",
+		}
 	}
 	return &Finding{
 		"disk", levelProblem, "The disk is full or failing",

@@ -10,7 +10,7 @@ import (
 
 // bringBack is what to do when too few members answer a roll call.
 const bringBack = `"lanternway members" shows who does not answer. Ask them to start their nodes, or if those run, mend the way to them. ` +
-	`If they are gone for good, run "lanternway forget" on a founder. They otherwise count for up to the network's longest lifetime.`
+	`If they are gone for good, run "lanternway forget PEERKEY" for each on a founder. They otherwise count for up to the network's longest lifetime.`
 
 // lookupsFail says why the test lookup has not settled, and what mends that. Its words name no address, since /healthz
 // shows them to anyone.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/refusal"
 )
 
@@ -91,6 +92,7 @@ func TestDiagnosis(t *testing.T) {
 		}},
 		{"serving outdated", "keeps its key", func(p *patient) { p.Outdated = true }},
 		{"serving store-lost", "time out", func(p *patient) { p.StoreLost = true }},
+		{"serving disk", "mounted its disk, restart the node", func(p *patient) { p.DiskErr = files.NotOurs("it has another identity") }},
 		{"serving disk", "no space left", func(p *patient) { p.DiskErr = errors.New("no space left") }},
 		{"serving", "", func(p *patient) { p.ClockAhead = time.Minute }},
 		{"serving clock", "add -5m0s to", func(p *patient) { p.ClockAhead = 5 * time.Minute }},
@@ -161,5 +163,12 @@ func TestDiagnosis(t *testing.T) {
 				t.Errorf("the troubleshooting guide lacks %s", f.Code)
 			}
 		}
+	}
+}
+
+func TestARestoredFileIsNotTakenForAFullDisk(t *testing.T) {
+	p := ProblemOf(fmt.Errorf("%w: %w", lanternway.ErrDisk, files.NotOurs("it has another identity")))
+	if p.Type != typePrefix+"disk" || p.Hint != afterRestore {
+		t.Errorf("got %+v", p)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/gateway/door"
 )
 
@@ -58,6 +59,9 @@ var (
 
 const typePrefix = "urn:lanternway:problem:"
 
+// afterRestore is what to do about a data folder that has changed under its node.
+const afterRestore = "if you have restored the data folder or mounted its disk, restart the node"
+
 // kinds are the types of problem. An error that is several at once has the
 // status of the first, and the hint of the last that has one: that is its cause.
 var kinds = []struct {
@@ -84,6 +88,7 @@ var kinds = []struct {
 	{lanternway.ErrAlone, http.StatusServiceUnavailable, "no-peers",
 		"if you are founding this network, invite its first members, and what you provide is published when they come; if not, get a network file that names some peers"},
 	{lanternway.ErrDisk, http.StatusServiceUnavailable, "disk", "free some space on the disk that has the node's data folder"},
+	{files.ErrNotOurs, http.StatusServiceUnavailable, "disk", afterRestore},
 	{lanternway.ErrBusy, http.StatusServiceUnavailable, "busy", "make fewer calls at once"},
 	{lanternway.ErrClosed, http.StatusServiceUnavailable, "stopping", "start the node again"},
 	{errUnhealthy, http.StatusServiceUnavailable, "unhealthy", `"lanternway status" says why, and what to do`},
