@@ -202,7 +202,7 @@ func (c *consignment) callRoll() {
 	for i, item := range c.items {
 		if w := c.write(i); !w.Withdrawal && w.Verdict() == nil {
 			needed = true
-			if !item.Prolongs() {
+			if !item.Prolongs() && !c.s.Finder.IsWholeRoll(w.Signers()) {
 				glance = 0
 			}
 		}

@@ -33,8 +33,8 @@ const (
 )
 
 // CallRoll is for a writer that has its receipts. It tells done whether so many members answer from now on that no
-// reader beyond a partition will deny the record. One that only prolongs saved records is spared that while
-// nothing hints at a partition. glance is then the share of the members whom it has heard, and otherwise 0.
+// reader beyond a partition will deny the record. One that only prolongs saved records, or has every member's
+// receipt, is spared that while nothing hints at a partition. glance is then the share that it has heard, or else 0.
 // roundTrip is how long its signers have taken, if that is known.
 func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, done func(passed bool)) {
 	if f.Roll == nil || f.Roll.SeemsWhole(glance) {
