@@ -82,7 +82,8 @@ var kinds = []struct {
 	{lanternway.ErrNoPeers, http.StatusServiceUnavailable, "no-peers",
 		`check the link or the bootstrap peers, and that UDP can leave this machine; a node's status may say more`},
 	{lanternway.ErrFewHolders, http.StatusServiceUnavailable, "not-saved",
-		"the node's status says which members are lacking; it saves the record by itself once enough answer, unless told not to renew it"},
+		"wait for more peers to join or come back, as the node's status explains; " +
+			"it then saves the record by itself, unless told not to renew it"},
 	{lanternway.ErrObstructed, http.StatusServiceUnavailable, "not-saved",
 		"the record can be found; the node keeps trying to save it, unless told not to renew it"},
 	{lanternway.ErrAlone, http.StatusServiceUnavailable, "no-peers",
