@@ -133,7 +133,10 @@ func (r *Rule) admit(call Call, seen origin.Observation) (string, error) {
 	if call.Caller.IsUnread() || (err != nil && !s.IsBlind()) {
 		return "", ErrUnread
 	}
-	if call.Caller.Gone || (s.Unseen == origin.Relayed && call.Caller.HasLeftUntraced()) {
+	// A caller that has left untraced seems to own no port, or else any that has just been closed. An IPFS program is
+	// judged by all of those, and its saved leases would be withheld.
+	mayBeMisjudged := s.Unseen == origin.Relayed || (call.Peer+call.Name != "" && !call.Reads)
+	if call.Caller.Gone || (mayBeMisjudged && call.Caller.HasLeftUntraced()) {
 		return "", door.ErrGone
 	}
 	isNew := true
