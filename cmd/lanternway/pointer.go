@@ -103,7 +103,7 @@ func (c *client) printPointed(did string, p api.Pointer, err error) error {
 func (c *client) printUnsavedPointer(ctx context.Context, did, label string, shortage error) error {
 	s, err := c.Status(ctx)
 	err = c.print(api.ProblemOf(shortage), err, func() {
-		results.printf("%s %v/%s but not saved yet\n", did, s.Peer, label)
+		results.printf("%s %v/%s but not saved yet\n", did, s.Peer, strings.TrimPrefix(label, s.Peer.String()+"/"))
 	})
 	if c.findable {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -120,7 +121,7 @@ func (h *handlers) point(
 	if door.HasHungUp(r) {
 		return door.ErrGone // It could overtake a call that its caller has made since.
 	}
-	began, label := time.Now(), r.PathValue("name")
+	began, label := time.Now(), h.labelIn(r.PathValue("name"))
 	saved, err := publish(r.Context(), label)
 	report, err := h.reportOn(saved, began, err)
 	if err == nil {
@@ -129,6 +130,15 @@ func (h *handlers) point(
 		send(w, reply)
 	}
 	return err
+}
+
+// labelIn takes the name by which others read one of the node's pointers for that one's label. It could be a label too.
+func (h *handlers) labelIn(name string) string {
+	label, isOwn := strings.CutPrefix(name, h.node.Key().String()+"/")
+	if !isOwn || slices.ContainsFunc(h.node.Pointers(), func(p lanternway.OwnPointer) bool { return p.Label == name }) {
+		return name
+	}
+	return label
 }
 
 func (h *handlers) findPointer(w http.ResponseWriter, r *http.Request) error {
