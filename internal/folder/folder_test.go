@@ -222,6 +222,14 @@ func TestNoSecretIsKnown(t *testing.T) {
 	s.awaitOnly(want)
 }
 
+func TestAResumeFileIsLeftOutSinceItHasATrackersKey(t *testing.T) {
+	s := newScene(t, "a")
+	want := s.truth()
+	s.write("BT_backup/a.fastresume", "d8:trackersll30:https://t.invalid/key/announceeee")
+	s.await("it has been seen", func() bool { return s.warned("a.fastresume") || len(s.known()) > 1 })
+	s.awaitOnly(want)
+}
+
 func TestAFileThatHasChangedIsNotOpenedUnderItsOldSum(t *testing.T) {
 	s := newScene(t, "a")
 	s.awaitTruth()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/files"
+	"github.com/lanternway/lanternway/internal/gateway/filekey"
 )
 
 const top = "."
@@ -150,7 +151,13 @@ func (s *scan) replace(had, file *file, now int64) *file {
 		s.move(had, gone)
 	}
 	file.notBefore = file.stamp.readyAt(now)
-	if sum, known := s.index.find(file.stamp); known {
+	// A resume file has its torrent's trackers, and so any key to a private one.
+	if filekey.IsBookkeeping(file.name) {
+		file.state = leftOut
+		if had == nil {
+			s.warnf("%q is left out: it is %w", file.path(), filekey.ErrBookkeeping)
+		}
+	} else if sum, known := s.index.find(file.stamp); known {
 		file.sum, file.state = sum, hashed
 	} else if now >= file.notBefore {
 		file.state = queued
