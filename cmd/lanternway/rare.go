@@ -34,7 +34,9 @@ type rarity struct {
 	// Online is nil if that is unknown.
 	Online *int `json:"online"`
 
-	others []lanternway.Key
+	// keys are to be looked up, and then the torrent if they have no records and it is not zero.
+	keys    []lanternway.Key
+	torrent lanternway.Key
 }
 
 // A census counts the providers of some items.
@@ -113,7 +115,11 @@ func (c *census) add(it item) {
 		c.gravest = toldError{it.err}
 	} else if !c.listed[it.key] {
 		c.listed[it.key] = true
-		c.items = append(c.items, rarity{Key: it.key, Name: it.name, others: it.others})
+		r := rarity{Key: it.key, Name: it.name, keys: it.keys()}
+		if torrent, ok := it.asInfoHash(); ok && !it.listed {
+			r.torrent = torrent
+		}
+		c.items = append(c.items, r)
 	}
 }
 
@@ -130,6 +136,10 @@ func (c *census) run(ctx context.Context) error {
 				it := part[l.Index]
 				switch online, exact := countOnline(l); {
 				case online > c.maxOnline:
+				case l.Status == http.StatusNotFound && it.torrent != (lanternway.Key{}):
+					it.keys, it.torrent = []lanternway.Key{it.torrent}, lanternway.Key{}
+					unsettled = append(unsettled, it)
+					return
 				case exact:
 					it.Online = &online
 					rare = append(rare, it)
@@ -151,7 +161,7 @@ func (c *census) run(ctx context.Context) error {
 
 func spell(items []rarity) (keys []string) {
 	for _, it := range items {
-		keys = append(keys, api.Spell(append([]lanternway.Key{it.Key}, it.others...)))
+		keys = append(keys, api.Spell(it.keys))
 	}
 	return keys
 }
@@ -159,14 +169,15 @@ func spell(items []rarity) (keys []string) {
 // countOnline returns how many providers are online at least, and whether there can be no more.
 func countOnline(l api.Lookup) (online int, exact bool) {
 	exact = l.Status != http.StatusGatewayTimeout && l.Next == ""
+	owners := map[lanternway.PeerKey]bool{} // One may have a record under each key of a hybrid torrent.
 	for _, r := range l.Records {
 		if lanternway.Presence(r.Online) == lanternway.Online {
-			online++
+			owners[r.Owner] = true
 		} else if lanternway.Presence(r.Online) != lanternway.Offline {
 			exact = false
 		}
 	}
-	return online, exact
+	return len(owners), exact
 }
 
 // withEnds escapes a space at either end of a name, which a reader of the list would take off.
