@@ -94,15 +94,20 @@ func (b *batch) unshare(
 		if len(ended) > 0 {
 			others = slices.DeleteFunc(others, func(other string) bool { return other == arg })
 		}
+		isFromHere, err := b.keysFrom(ctx, dir, ended)
+		if err != nil {
+			return nil, nil, b.print(nil, err, nil)
+		}
 		var items []item
 		for _, e := range ended {
-			stay[e.Key] = e.Stays
-			if !e.Stays {
+			stay[e.Key] = e.Stays && !(e.Provided && isFromHere[e.Key])
+			if !stay[e.Key] {
 				items = append(items, item{what: cmp.Or(e.Name, e.Key.String()), key: e.Key})
 			}
 		}
 		if kept := len(ended) - len(items); kept > 0 {
-			note("%s is no longer shared, but another folder or a program still has %s of it", printable(arg), count(kept, "key"))
+			note("%s is no longer shared, but another folder, an offer or a program still has %s of it",
+				printable(arg), count(kept, "key"))
 		}
 		for part := range slices.Chunk(items, partSize) {
 			if err := b.begin(ctx, part); err != nil {
@@ -111,6 +116,19 @@ func (b *batch) unshare(
 		}
 	}
 	return others, stay, nil
+}
+
+// keysFrom returns the keys that have come from files in a folder, unless the user has provided none that it had.
+func (j *job) keysFrom(ctx context.Context, dir string, had []share.Ended) (map[lanternway.Key]bool, error) {
+	if !slices.ContainsFunc(had, func(e share.Ended) bool { return e.Provided }) {
+		return nil, nil
+	}
+	found, err := j.ProvidedFrom(ctx, []string{dir})
+	keys := map[lanternway.Key]bool{}
+	for _, o := range found {
+		keys[o.Key] = true
+	}
+	return keys, err
 }
 
 // filesIn returns the paths of the files among items that the user has named one by one, and how each was typed.

@@ -94,7 +94,7 @@ func (s *Share) endOther(ctx context.Context, id, own string) error {
 		return err
 	}
 	if isTaken := s.Catalog != nil && s.Catalog.label == string(label); len(label) > 0 && !isTaken {
-		if err := (&Catalog{label: string(label)}).unpoint(ctx, s.Node); err != nil {
+		if err := (&Catalog{label: string(label)}).unpoint(ctx, s.Node, id); err != nil {
 			return err
 		}
 	}

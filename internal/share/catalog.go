@@ -18,7 +18,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/files"
 	"github.com/lanternway/lanternway/internal/folder"
-	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/keylist"
 )
 
@@ -69,7 +68,7 @@ func OpenCatalog(ctx context.Context, cfg Config, label, own string) (*Catalog, 
 			_ = os.Remove(filepath.Join(cfg.Folder.Path, old.name())) // It need not be there.
 		}
 		if old.label != label {
-			if err := old.unpoint(ctx, cfg.Node); err != nil {
+			if err := old.unpoint(ctx, cfg.Node, cfg.ID); err != nil {
 				return nil, err
 			}
 		}
@@ -133,6 +132,16 @@ func (c *Catalog) outdate() {
 	if c != nil && c.outdated.IsZero() {
 		c.outdated = time.Now()
 	}
+}
+
+// isMissingFrom reports whether the present version has left its folder. That is no change to f if it was never read.
+func (c *Catalog) isMissingFrom(f *folder.Folder) bool {
+	sum, has := c.present()
+	if !has || !c.inFolder {
+		return false
+	}
+	_, isRead := f.PathOf(sum)
+	return !isRead && !slices.Contains(f.Unfinished(), c.name()) && !f.Progress().Busy()
 }
 
 // update writes a new version if one is due, and returns the sums that have come or gone with it.
@@ -232,63 +241,4 @@ func writeEntries(w io.Writer, entries []folder.Entry) error {
 		_, _ = out.WriteString(keylist.SumLine(e.Sum.String(), e.Path)) // Flush returns the first error.
 	}
 	return out.Flush()
-}
-
-// sent has the pointer set again if the node has just been given the present version. A node that lacked that, as one
-// from a backup does, may lack the pointer too.
-func (c *Catalog) sent(sum folder.Sum) {
-	if c != nil && sum == c.pointed && c.nextPoint != never {
-		c.nextPoint = time.Time{}
-	}
-}
-
-// point sets the pointer to the present version once readers can find that. It reports whether all is done.
-func (c *Catalog) point(ctx context.Context, s *Share) (done bool, err error) {
-	if c == nil || c.failure != nil {
-		return true, nil
-	}
-	sum, has := c.present()
-	if !has {
-		if c.outdated.IsZero() && c.nextPoint != never {
-			err = c.unpoint(ctx, s.Node)
-		}
-		return c.outdated.IsZero(), err
-	}
-	if sum == c.pointed && time.Now().Before(c.nextPoint) {
-		return c.outdated.IsZero(), nil
-	}
-	progress, err := s.Node.Progress(ctx, api.Keys{keyOf(sum)})
-	isShown := func(p api.Publication) bool { return !p.Withdrawn && (p.Saved || p.Findable) }
-	if err != nil || !slices.ContainsFunc(progress.Publications, isShown) {
-		return false, err
-	}
-	value := api.Value{Value: new(sum.String())}
-	value.TTLSeconds, value.Renew = s.ttlSeconds(), new(s.Place.renewed())
-	if _, err := s.Node.SetPointer(ctx, c.label, value); !inEffect(err) {
-		return false, err
-	}
-	c.pointed = sum
-	c.nextPoint = time.Now().Add(s.lifetime() / 3)
-	return c.outdated.IsZero(), nil
-}
-
-// never is the nextPoint of a pointer that has been withdrawn.
-var never = time.Unix(0, 0)
-
-func (c *Catalog) unpoint(ctx context.Context, node *api.Client) error {
-	if c == nil {
-		return nil
-	}
-	if _, err := node.WithdrawPointer(ctx, c.label); !inEffect(err) {
-		return err
-	}
-	c.pointed = folder.Sum{}
-	c.nextPoint = never
-	return nil
-}
-
-// inEffect reports whether readers get what a call has published, even if the network is too small to save it.
-func inEffect(err error) bool {
-	problem, fromNode := errors.AsType[*api.Problem](err)
-	return err == nil || (fromNode && problem.Findable)
 }

@@ -41,7 +41,7 @@ func (s *Share) WithdrawAll(ctx context.Context) error {
 		return err
 	}
 	// The pointer comes last, since that call waits for the network. The node goes on with it by itself.
-	if err := s.Catalog.unpoint(ctx, s.Node); ctx.Err() == nil {
+	if err := s.Catalog.unpoint(ctx, s.Node, s.ID); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -51,8 +51,8 @@ func (s *Share) WithdrawAll(ctx context.Context) error {
 type Ended struct {
 	Key  lanternway.Key
 	Name string
-	// Stays says that another folder or a program still has it, and that the user has not provided it.
-	Stays bool
+	// Stays says that the node still publishes it, and Provided that the user has an offer of its own for it.
+	Stays, Provided bool
 }
 
 // End takes all files and any catalogue from a folder at the node, whether or not the folder is still there.
@@ -89,14 +89,15 @@ func end(ctx context.Context, node *api.Client, id string, keys api.Keys) (ended
 		return nil, err
 	}
 	names, stays := map[lanternway.Key]string{}, map[lanternway.Key]bool{}
+	provided := map[lanternway.Key]bool{}
 	for _, p := range before.Publications {
 		names[p.Key] = p.Name
 	}
 	for _, p := range after.Publications {
-		stays[p.Key] = !p.Withdrawn && p.Offer == nil
+		stays[p.Key], provided[p.Key] = !p.Withdrawn, p.Offer != nil
 	}
 	for _, key := range keys {
-		e := Ended{key, names[key], stays[key]}
+		e := Ended{key, names[key], stays[key], provided[key]}
 		if err := e.unpoint(ctx, node); err != nil {
 			return nil, err
 		}

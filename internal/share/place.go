@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/folder"
+	"github.com/lanternway/lanternway/internal/gateway/api"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -75,7 +76,7 @@ func (b Base) addressesOf(_ folder.Sum, path string) ([]string, error) {
 			return nil, err
 		}
 		if len(a.Bytes()) <= maxAddress {
-			return []string{a.String()}, nil
+			return []string{api.AddressText(a)}, nil
 		}
 	}
 	return nil, fmt.Errorf("its URL is over the %d bytes that a record has for one; shorten its path, or use --listen",

@@ -133,7 +133,7 @@ func (s *Share) step(ctx context.Context) (bool, error) {
 	}
 	progress := s.Folder.Progress()
 	changes := s.Folder.Changes()
-	if len(changes) > 0 {
+	if len(changes) > 0 || s.Catalog.isMissingFrom(s.Folder) {
 		s.Catalog.outdate()
 	}
 	gone, err := s.add(ctx, changes)
@@ -184,6 +184,9 @@ func (s *Share) list(ctx context.Context) error {
 	}
 	listing, err := s.Node.SharedFiles(ctx, s.ID)
 	if err != nil {
+		return err
+	}
+	if err := s.Catalog.checkPointer(ctx, s.Node); err != nil {
 		return err
 	}
 	had := s.published

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,6 +82,12 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "PUT /v1/pointers/films":
 		n.pointer = body.Value
 		reply = map[string]string{"signed": "AQ=="}
+	case "GET /v1/pointers":
+		own := api.Pointers{Pointers: []api.OwnPointer{}}
+		if n.pointer != "" {
+			own.Pointers = append(own.Pointers, api.OwnPointer{Label: "films", Value: n.pointer})
+		}
+		reply = own
 	case "DELETE /v1/pointers/films":
 		n.withdrawsPointer()
 		reply = map[string]string{"signed": "AQ=="}
@@ -339,4 +346,46 @@ func TestAFileThatTheNodeDeclinesCostsNoOther(t *testing.T) {
 		node.with(func() { node.declined = lanternway.Key{} })
 		s.Relist()
 	}
+}
+
+func TestAFilesURLHasItsNameHoweverLongThatIs(t *testing.T) {
+	base, _ := ParseBase("https://example.org/my films/")
+	for _, name := range []string{"a b+c", strings.Repeat("ж", 60) + " b+c 50%"} {
+		addresses, err := base.addressesOf(folder.Sum{}, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		asRead, _ := lanternway.ParseAddress(addresses[0])
+		if u, err := url.Parse(lanternway.URLOf(asRead)); err != nil || u.Path != "/my films/"+name {
+			t.Errorf("%q is at %s: %v", name, lanternway.URLOf(asRead), err)
+		}
+	}
+}
+
+func TestAPointerThatTheNodeNoLongerHasIsSetAgain(t *testing.T) {
+	s, node := newShare(t, "films")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() { node.pointer = "" })
+	s.Relist()
+	until(t, "all is in step again", func() bool { return isInStep(t, s) })
+	node.with(func() {
+		if sum, _ := s.Catalog.present(); node.pointer != sum.String() {
+			t.Errorf("the pointer is %q", node.pointer)
+		}
+	})
+}
+
+func TestACatalogueThatIsDeletedBeforeItIsReadIsWrittenAgain(t *testing.T) {
+	s, _ := newShare(t, "films")
+	isInStep(t, s)
+	path := filepath.Join(s.Folder.Path, s.Catalog.name())
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	s.Folder.Reread()
+	until(t, "it is there again", func() bool {
+		isInStep(t, s)
+		_, err := os.Stat(path)
+		return err == nil
+	})
 }

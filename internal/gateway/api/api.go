@@ -299,7 +299,7 @@ func recordFrom(r lanternway.Record) Record {
 		Owner: r.Owner, Seq: r.Seq, Renewal: r.Renewal, Expires: r.Expires.UTC(),
 		Signed: r.Signed, Heartbeat: r.Heartbeat, Online: Presence(r.Presence),
 		Reach: r.Reach, Obstacle: r.Obstacle, Advice: r.Obstacle.Advice(),
-		Addresses: each(r.Addresses, addressText),
+		Addresses: each(r.Addresses, AddressText),
 		URLs:      urlsAmong(r.Addresses),
 	}
 }
@@ -312,9 +312,9 @@ func reportFrom(a lanternway.Answer) Report {
 	return Report{Traffic(a.Cost), a.Attacked, a.ViaGateways, each(a.Steps, stepFrom)}
 }
 
-// addressText is a.String, but for a space in a path. The library writes that as a +, which by multiaddr's
+// AddressText is a.String, but for a space in a path. The library writes that as a +, which by multiaddr's
 // specification is itself.
-func addressText(a multiaddr.Multiaddr) string {
+func AddressText(a multiaddr.Multiaddr) string {
 	server, path, hasPath := strings.Cut(a.String(), "/http-path/")
 	if !hasPath {
 		return server
@@ -337,7 +337,7 @@ func publicationFrom(p lanternway.Publication) Publication {
 		pub.URLs = urlsAmong(p.Offer.Addresses)
 	}
 	if own := p.Own; own != nil {
-		pub.Offer = &Offer{each(own.Addresses, addressText), new(own.Lifetime.Seconds()), new(!own.Once)}
+		pub.Offer = &Offer{each(own.Addresses, AddressText), new(own.Lifetime.Seconds()), new(!own.Once)}
 	}
 	if p.Err != nil {
 		pub.Error, pub.Findable = p.Err.Error(), errors.Is(p.Err, lanternway.ErrFewHolders)

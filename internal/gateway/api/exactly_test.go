@@ -15,8 +15,8 @@ import (
 func TestAnAddressThatIsShownReadsBackAsItself(t *testing.T) {
 	const given = "/dns/example.org/tcp/443/tls/http/http-path/a%20b%2Bc"
 	a, err := lanternway.ParseAddress(given)
-	if err != nil || addressText(a) != given {
-		t.Errorf("it is shown as %s (%v)", addressText(a), err)
+	if err != nil || AddressText(a) != given {
+		t.Errorf("it is shown as %s (%v)", AddressText(a), err)
 	}
 }
 

@@ -136,7 +136,7 @@ func (s shares) change(w http.ResponseWriter, r *http.Request) error {
 		reply.Source, reply.Program = folder.Source, new(s.rule.ProgramOf(folder.Source))
 	}
 	// The names come first, since a file's tag stands for its name too.
-	if err := namesOf(change.Files).keepAt(s.node); err != nil {
+	if err := s.namesOf(change.Files).keepAt(s.node); err != nil {
 		return err
 	}
 	if door.HasHungUp(r) {
@@ -154,7 +154,8 @@ func (s shares) change(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func namesOf(files []SharedFile) Names {
+// namesOf leaves out the keys that the user has provided, since a key's one path must say where that offer came from.
+func (s shares) namesOf(files []SharedFile) Names {
 	n := Names{map[lanternway.Key]string{}, map[lanternway.Key]string{}}
 	for _, f := range files {
 		if f.Name != "" {
@@ -162,6 +163,13 @@ func namesOf(files []SharedFile) Names {
 		}
 		if f.Path != "" {
 			n.Paths[f.Key] = f.Path
+		}
+	}
+	known, _ := s.node.Progress(each(files, func(f SharedFile) lanternway.Key { return f.Key }))
+	for _, p := range known {
+		if p.Own != nil && !p.Withdrawn {
+			delete(n.Names, p.Key)
+			delete(n.Paths, p.Key)
 		}
 	}
 	return n

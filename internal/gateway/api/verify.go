@@ -108,7 +108,7 @@ func (r *Record) restate(signed record.Record, beats presence.Heartbeats, now ti
 		}
 	}
 	r.Owner, r.Seq, r.Renewal, r.Expires = signed.Owner(), signed.Edit(), signed.Renewal(), signed.Expires().UTC()
-	r.Addresses, r.URLs, r.Value = each(addresses, addressText), urlsAmong(addresses), nil
+	r.Addresses, r.URLs, r.Value = each(addresses, AddressText), urlsAmong(addresses), nil
 	if signed.Key().Kind == record.Pointer {
 		r.Value = new(signed.Value())
 	}

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from urllib.parse import unquote
 
 from harness import PROGRAM, each, need, option, run, say, wait
 from harness.tools import holds
@@ -53,6 +54,9 @@ class Folder:
 
     def is_denied(self):
         return self.reader.find(self.key)[0] == 404
+
+    def has_catalogue(self):
+        return self.reader.command("pointer", "get", self.node.peer + "/c")[0] == 0
 
     def strays(self):
         """Returns the keys that the node publishes and no file has."""
@@ -171,6 +175,64 @@ def common(folder, control):
     return not holds(folder.is_denied, 60, 1) and f"it exited with {code}, and the deleted file is renewed"
 
 
+def spaces(folder, control):
+    """A file's URL has its name, also if that has spaces and is too long to be escaped in a record."""
+    key = folder.write("Иван Васильевич" + ("" if control else " меняет профессию (1973), реставрация") + ".mkv")
+    need(folder.once() == 0, "the run failed")
+    url = folder.reader.find(key)[1]["records"][0]["urls"][0]
+    return not (folder.path / unquote(url.split("/")[-1])).exists() and f"no file has the name in {unquote(url)}"
+
+
+def label(folder, control):
+    """A catalogue stays when another folder gives up its label, also if the two have had the same one."""
+    other = Folder("labelled", folder.node, folder.reader)
+    need(other.once("--catalog=old" if control else "--catalog=c") == 0, "the other folder was not shared")
+    need(folder.once("--catalog=c") == 0, "the folder was not shared")
+    need(other.once("--catalog=new") == 0, "the other folder got no new label")
+    return not folder.has_catalogue() and "its pointer has been withdrawn"
+
+
+def handover(folder, control):
+    """A running share keeps its catalogue when another is stopped, also if the two have had the same label."""
+    folder.serve("--catalog=c")
+    other = Folder("handed", folder.node, folder.reader)
+    process = other.share("--listen=:7999", "--map-port=false", "--catalog=other" if control else "--catalog=c")
+    time.sleep(8)
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    return not holds(folder.has_catalogue, 60, 1) and "a minute later it has no pointer"
+
+
+def erased(folder, control):
+    """A catalogue that is deleted from its folder is written again, also if it had only just been written."""
+    folder.share("--base-url=https://files.invalid/", "--catalog=c")
+    file = folder.path / "catalog-c.lanternway-catalog"
+    wait(file.exists, 60, "the catalogue", 0.05)
+    time.sleep(6 if control else 0.5)
+    file.unlink()
+    return not holds(file.exists, 60, 1) and "a minute later its pointer still leads to a file that is gone"
+
+
+def offered(folder, control):
+    """An offer stays when a folder is withdrawn, also if that has had a copy of the file."""
+    original = folder.path.with_name("original")
+    original.write_bytes(b"another" if control else (folder.path / "a").read_bytes())
+    need(folder.node.command("provide", str(original), "--address=https://own.invalid/")[0] == 0, "provide failed")
+    need(folder.once() == 0, "the folder was not shared")
+    need(folder.node.command("withdraw", str(folder.path))[0] == 0, "the folder was not withdrawn")
+    return folder.reader.command("find", str(original))[0] == 1 and "the file that was provided is not found"
+
+
+def secret(folder, control):
+    """A private tracker's key is not served, also if it is in a client's resume file and not in the torrent."""
+    tracker = "36:https://t.invalid/SECRETKEY/announce"
+    torrent = f"d8:announce{tracker}4:infod6:lengthi1e4:name1:x6:pieces20:{'x' * 20}7:privatei1eee"
+    name, text = ("x.torrent", torrent) if control else ("x.fastresume", f"d8:trackersll{tracker}eee")
+    (folder.path / name).write_text(text)
+    folder.serve()
+    return "SECRETKEY" in folder.reader.command("get", sum_of(text), "-o", "-")[1] and "another member has fetched it"
+
+
 def mapped(folder, control):
     """An edit is noticed, also if it is made through a memory map. That is a known bug where TMPDIR is a tmpfs."""
     with open(folder.path / "a", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as memory:
@@ -185,6 +247,7 @@ def mapped(folder, control):
 
 def main(net, control):
     stories = [rename, catalogue, retry, stop, link, relink, farewell, common]
+    stories += [spaces, label, handover, erased, offered, secret]
     stories = [s for s in [*stories, mapped] if s.__name__ == option("story", "")] or stories
     nodes = net.grow(12 + len(stories))
     net.settle()
