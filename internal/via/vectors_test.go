@@ -117,6 +117,10 @@ func newCases() (cases []vector) {
 	draft("a space in a path", "found", func(d *record.Draft) {
 		d.Addresses = binaryOf("/dns/example.org/tcp/443/tls/http/http-path/a%20b%2Bc")
 	})
+	draft("paths that are not escaped", "found", func(d *record.Draft) {
+		const server = "/dns/example.org/tcp/443/tls/http/http-path/"
+		d.Addresses = binaryOf(server+"a%5Cb", server+"last%20", server+"caf%E9")
+	})
 	draft("an address that is none", "found", func(d *record.Draft) { d.Addresses = append(d.Addresses, []byte{4, 1}) })
 	draft("an offer that has run out", "found", func(d *record.Draft) {
 		d.Claims = []record.Claim{

@@ -90,6 +90,10 @@ async function search(what: string, cursor = ""): Promise<void> {
       ? client.pointer(owner, label, { signal })
       : client.find(what, { signal, cursor }));
     signal.throwIfAborted();
+    // 64 digits may be a file's hash or a version 2 torrent's, of which clients announce the first 40.
+    if (answer.status === "not-found" && /^[0-9a-f]{64}$/i.test(what)) {
+      return await search(what.slice(0, 40));
+    }
     present(answer, what, owner !== undefined);
   } catch (error) {
     if (!signal.aborted) {

@@ -101,8 +101,16 @@ function urlOf(address: string): string[] {
   }
   try {
     const origin = `${layers === "http" ? "http" : "https"}://${host.includes(":") ? `[${host}]` : host}:${port}`;
-    return [new URL(`${origin}/${decodeURIComponent(path)}`).href];
+    return [new URL(`${origin}/${pathIn(path)}`).href];
   } catch {
     return [];
   }
+}
+
+/** Undoes a multiaddr's escapes of what a URL's path may have. A URL's parser would change or drop some other bytes. */
+function pathIn(text: string): string {
+  return text.replace(/%[0-7][0-9A-F]/g, (code) => {
+    const char = decodeURIComponent(code);
+    return /[!$&'()*+,;=:@/%[\]]/.test(char) ? char : code;
+  });
 }

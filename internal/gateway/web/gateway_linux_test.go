@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,6 +82,10 @@ func TestAPublicGatewaysPageShowsOnlyWhatItHasVerified(t *testing.T) {
 	b.shows("#records", "<img src=x> release 12")
 	b.enter("#what", hash[:39]+"0")
 	b.shows("#verdict", "Not found")
+	b.enter("#what", hash+strings.Repeat("2", 24)) // Clients announce the first 40 digits of a version 2 info hash.
+	b.shows("#verdict", "20 providers so far")
+	b.do(chromedp.Click(chromedp.CSS("#more")))
+	b.shows("#verdict", "24 providers")
 	b.enter("#what", "a film")
 	b.shows("#detail", "not a SHA-256")
 
