@@ -88,7 +88,7 @@ func (c *Catalog) isTaken(ctx context.Context, node *api.Client, id string) (boo
 	return !slices.ContainsFunc(listing.Files, func(f api.SharedFile) bool { return f.Key == key }), err
 }
 
-// checkPointer has the pointer set again if the node no longer has it, as when a folder with the same label has stopped.
+// checkPointer has the pointer set again if the node lacks it, as when a folder with the same label has stopped.
 func (c *Catalog) checkPointer(ctx context.Context, node *api.Client) error {
 	if c == nil || c.nextPoint == never {
 		return nil
