@@ -71,7 +71,7 @@ func (r *Roll) advance() {
 		return
 	}
 	r.follow()
-	if d := r.latest; d != nil && d.foundMany() {
+	if d := r.latest; d != nil && d.scouting && (d.foundMany() || !r.stands(r.setback)) {
 		d.asking.Close()
 		r.latest, r.setback = nil, nil
 	}

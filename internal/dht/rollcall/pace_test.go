@@ -30,3 +30,15 @@ func TestTheRollCallsOfABusyPeerTakeASmallShareOfItsCapAndAllPass(t *testing.T) 
 		t.Errorf("%d of %d calls have passed, with %d bytes a second", passed, calls, sent/seconds)
 	}
 }
+
+func TestAFailureThatStandsDoesNotFailACallWithALowerBar(t *testing.T) {
+	s := newScene(60)
+	s.Assume()
+	s.answer(30, wire.Pong{})
+	for range 20 {
+		s.callAgainAndAgain(5 * time.Second)
+		if s.latest.scouting && !s.passes(ToSettle) {
+			t.Fatal("half of the members settle nothing")
+		}
+	}
+}

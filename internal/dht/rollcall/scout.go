@@ -66,11 +66,8 @@ func (d *round) scout(s *setback) {
 	d.ping()
 }
 
-// foundMany reports whether d has scouted, and the roll is worth calling again.
+// foundMany reports whether so many scouts have answered that the roll is worth calling again.
 func (d *round) foundMany() bool {
-	if !d.scouting {
-		return false
-	}
 	back := 0.0
 	for _, p := range d.called {
 		if p.there && !p.forgot {
