@@ -18,8 +18,9 @@ import (
 const (
 	// A count draws up to maxVoters, pings countBatch of them at a time, and ends after maxCountPings.
 	maxVoters, countBatch, maxCountPings = 256, 32, 512
-	// The unheard are pinged again until so many passes in a row bring no vote, so that loss decides nothing.
-	maxQuietPasses = 3
+	// The unheard are pinged again until so many passes in a row bring no vote, so that loss decides nothing. Votes
+	// that keep coming for longer show heavy loss, and the quiet must then last as long as they have.
+	leastQuietPasses = 3
 	// voteLifetime is how long the word of a member stands that no longer answers.
 	voteLifetime = 10 * time.Minute
 	// After a count that was clearly won, objections are ignored for settledFor.
@@ -47,9 +48,9 @@ type vote struct {
 type countRound struct {
 	// unheard have not answered in this count, and queue are those of them who are yet to be pinged in this pass.
 	unheard, queue []wire.Contact
-	// quietPasses have begun since the last answer.
-	quietPasses int
-	pings       int
+	// quietPasses are those of the passes that have begun since the last answer.
+	passes, quietPasses int
+	pings               int
 }
 
 func (h *headCount) running() bool { return h.round != nil }
@@ -96,7 +97,7 @@ func (k *Checker) pingVoters(c *check) {
 	r, sent := c.count.round, k.env.Now()
 	if len(r.queue) == 0 {
 		r.queue = slices.Clone(r.unheard)
-		r.quietPasses++
+		r.passes, r.quietPasses = r.passes+1, r.quietPasses+1
 	}
 	batch := r.queue[:min(len(r.queue), countBatch)]
 	r.queue = r.queue[len(batch):]
@@ -124,7 +125,8 @@ func (k *Checker) weighVotes(c *check) {
 	agree, refuse := c.tally()
 	margin := max(agree-refuse, refuse-agree)
 	decided := margin > len(r.unheard) || float64(margin) > 3*math.Sqrt(float64(agree+refuse))
-	exhausted := r.pings >= maxCountPings || (len(r.queue) == 0 && r.quietPasses >= maxQuietPasses)
+	quiet := len(r.queue) == 0 && r.quietPasses >= max(leastQuietPasses, r.passes-r.quietPasses)
+	exhausted := r.pings >= maxCountPings || quiet
 	if !decided && !exhausted {
 		k.pingVoters(c)
 		return
