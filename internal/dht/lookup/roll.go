@@ -36,14 +36,14 @@ const (
 // reader beyond a partition will deny the record. One that only prolongs saved records, or has every member's
 // receipt, is spared that while nothing hints at a partition. glance is then the share that it has heard, or else 0.
 // roundTrip is how long its signers have taken, if that is known.
-func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, done func(passed bool)) {
+func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, done func(passed bool)) (stop func()) {
 	if f.Roll == nil || f.Roll.SeemsWhole(glance) {
 		done(true)
-		return
+		return func() {}
 	}
 	now := f.Env.Now()
 	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
-	f.Roll.Call(call, done)
+	return f.Roll.Call(call, done)
 }
 
 // mayBeSplit reports whether the silent may be the other side of a partition, and have saved records there.
@@ -72,8 +72,11 @@ func (l *Lookup) attendance() attendance {
 	return attendance{ready: l.Roll.Ready(), cramped: l.lacksRoomToCall(), stage: l.stage}
 }
 
-// lacksRoomToCall reports whether the peer's uplink is dropping packets, so that pings would only displace records.
-func (l *Lookup) lacksRoomToCall() bool { return l.stage == uncalled && l.Endpoint.Overload() == rpc.Link }
+// lacksRoomToCall reports whether a page with records is better off with a cursor. It is if the call would be dear, or
+// the peer's uplink is dropping packets, so that pings would only displace records.
+func (l *Lookup) lacksRoomToCall() bool {
+	return (l.stage == uncalled && l.Endpoint.Overload() == rpc.Link) || (l.Roll != nil && l.Roll.Dear())
+}
 
 // callRoll calls it, unless that has been done.
 func (l *Lookup) callRoll() {
@@ -81,7 +84,7 @@ func (l *Lookup) callRoll() {
 		return
 	}
 	l.stage = calling
-	l.leaveRoll = l.call(rollcall.Call{Bar: rollcall.ToDeny, Witnesses: true}, l.called)
+	l.leaveRoll = l.call(rollcall.Call{Bar: rollcall.ToDeny, Witnesses: true, Reconsider: l.advance}, l.called)
 }
 
 // call makes a roll call for l, and tells done its outcome and the wave of pings that has decided it.
@@ -123,7 +126,24 @@ func (l *Lookup) recallSilent() (waits bool) {
 func (l *Lookup) askSilentSince(wave int) {
 	for _, p := range l.Members() {
 		if !p.Replied() && p.Outcome == Waiting && p.afterWave < wave {
-			l.asker.askAgain(p, l.timeout(nil))
+			l.recall(p)
 		}
 	}
+}
+
+// recall asks a silent holder again. One that has been silent to others too is asked only if it answers a shared ping.
+func (l *Lookup) recall(p *Peer) {
+	if l.Roll == nil || !l.Directory.Silent(p.Contact.Position) {
+		l.asker.askAgain(p, l.timeout(nil))
+		return
+	}
+	l.recalls++
+	p.afterWave = l.Roll.Waves()
+	l.Roll.Recall(l.job, p.Contact, l.timeout(nil), func(answered bool) {
+		l.recalls--
+		if answered && !l.over && !p.Replied() {
+			l.asker.askAgain(p, l.timeout(nil))
+		}
+		l.advance()
+	})
 }

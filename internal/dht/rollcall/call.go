@@ -23,6 +23,8 @@ type Call struct {
 	Since time.Time
 	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
 	Until time.Time
+	// Reconsider, if set, is called once if the roll turns out to be Dear, so that the caller can stop in time.
+	Reconsider func()
 }
 
 type caller struct {
@@ -76,6 +78,7 @@ func (r *Roll) advance() {
 		r.latest, r.setback = nil, nil
 	}
 	r.tell()
+	r.warn()
 	r.ask()
 }
 

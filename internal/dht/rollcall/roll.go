@@ -65,6 +65,8 @@ type Roll struct {
 	wasted  timer.Bucket
 	waves   int
 	callers []*caller
+	// recalls are those since the latest wave.
+	recalls map[wire.Contact]*recall
 	wake    timer.Timer
 	// suspects says that a call has failed or the polls have fallen, and no call has passed since.
 	suspects bool
@@ -102,7 +104,7 @@ func (r *Roll) Away() { r.seen, r.wait.watched = 0, 0 }
 func (r *Roll) Tick() {
 	if r.latest != nil && len(r.callers) == 0 && r.env.Since(r.latest.began) > Lifetime {
 		r.latest.asking.Close()
-		r.latest = nil
+		r.latest, r.recalls = nil, nil
 	}
 	if !r.Ready() {
 		return

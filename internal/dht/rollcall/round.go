@@ -202,7 +202,7 @@ func (d *round) dice() *rand.Rand {
 // ping asks all who have yet to answer. Nine honest replies in ten come within the first wait, and a late one counts.
 func (d *round) ping() {
 	ep := d.r.ep
-	d.r.waves++
+	d.r.waves, d.r.recalls = d.r.waves+1, nil
 	d.wave = nil
 	d.waves, d.retried, d.gained = d.waves+1, 0, 0
 	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)

@@ -1,0 +1,28 @@
+package rollcall
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rpc"
+	"github.com/lanternway/lanternway/internal/wire"
+)
+
+func TestACallerThatReconsidersIsSparedTheFullPanel(t *testing.T) {
+	s := newScene(3000)
+	s.Assume()
+	if !s.passes(ToDeny) || s.Dear() {
+		t.Fatal("a call among members who all answer has failed, or is dear")
+	}
+	s.answer(1900, wire.Pong{})
+	s.pings = 0
+	var stop func()
+	call := Call{Job: new(rpc.Job), Bar: ToDeny, Since: s.Now(), Reconsider: func() { stop() }}
+	stop = s.Call(call, func(bool) { t.Error("the call has gone on to its end") })
+	if s.Advance(5 * time.Second); s.pings > 2*fairPanel || !s.Dear() {
+		t.Errorf("it has taken %d pings, and Dear is %v", s.pings, s.Dear())
+	}
+	if s.run(Lifetime + rpc.Tick); s.Dear() {
+		t.Error("it stays dear")
+	}
+}
