@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/threat"
+	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -34,6 +35,9 @@ const (
 
 // A Checker follows how one peer's clock compares.
 type Checker struct {
+	// SignsNothing says that the peer only reads. It may never have a list, and goes by whoever answers.
+	SignsNothing bool
+
 	env     *env.Env
 	ep      *rpc.Endpoint
 	members *membership.Members
@@ -60,6 +64,8 @@ type check struct {
 	// replies counts those to polls, and agreeing those that have shown our time. visitors have shown it in a request.
 	replies, agreeing int
 	visitors          []identity.Key
+	// fairlyAgreeing counts those of the agreeing whose readings were fair.
+	fairlyAgreeing int
 	// waited says that objectionWait is over.
 	waited bool
 	count  headCount
@@ -69,6 +75,8 @@ type check struct {
 type reading struct {
 	member keyspace.Point
 	ahead  time.Duration
+	// fair says that the member was drawn from a list that liars cannot have filled.
+	fair bool
 }
 
 // unread is the reading of a member that has never answered.
@@ -86,7 +94,7 @@ func (k *Checker) Ahead() time.Duration {
 // Assume takes offsets as those of earlier polls. It is for simulations.
 func (k *Checker) Assume(offsets []time.Duration) {
 	for member, offset := range offsets {
-		k.Compare(keyspace.Point(member), k.env.Now().Add(-offset), 0)
+		k.take(reading{keyspace.Point(member), k.offset(k.env.Now().Add(-offset), 0), true})
 	}
 }
 
@@ -94,7 +102,16 @@ func (k *Checker) Assume(offsets []time.Duration) {
 func (k *Checker) AssumeAgreed() { k.Assume(make([]time.Duration, enoughAgreeing)) }
 
 // Unanswered takes a member that has let a poll go unanswered.
-func (k *Checker) Unanswered(member keyspace.Point) { k.check.read(reading{member, unread}) }
+func (k *Checker) Unanswered(member keyspace.Point) {
+	k.check.read(reading{member, unread, k.drawsFairly()})
+}
+
+// drawsFairly reports whether polls go to a fair sample of the members. Until a newcomer has its list they go to
+// whoever has answered it first, and liars are never late.
+func (k *Checker) drawsFairly() bool {
+	v := k.book.View()
+	return k.SignsNothing || (v.Lists != view.Missing && v.Trust < view.Short)
+}
 
 // appendOffsets appends those of the members who have answered to an empty slice, the lowest first.
 func (c *check) appendOffsets(offsets []time.Duration) []time.Duration {
@@ -124,13 +141,18 @@ func (c *check) read(r reading) {
 // correctClock moves the agreed time by as much as most who have answered call for. They must also be more than Sybils
 // can be among those who were asked, since a lifetime that has been signed by a false time cannot be taken back.
 func (k *Checker) correctClock() {
-	offsets := k.check.appendOffsets(make([]time.Duration, 0, clockVotes))
-	asked, hasList := len(offsets), k.members.Size() > 0
+	offsets := make([]time.Duration, 0, clockVotes)
+	asked, hasList := 0, k.members.Size() > 0
 	for _, r := range k.check.readings {
-		if _, listed := k.members.Get(r.member); r.ahead == unread && (listed || !hasList) {
+		switch _, listed := k.members.Get(r.member); {
+		case !r.fair && r.ahead.Abs() <= network.Skew: // A clock that is far off has no list, and signs nothing.
+		case r.ahead != unread:
+			offsets, asked = append(offsets, r.ahead), asked+1
+		case listed || !hasList:
 			asked++
 		}
 	}
+	slices.Sort(offsets)
 	others := max(int(k.members.Size()), k.members.Zone.Len()) - 1
 	if !hasList {
 		others = max(others, len(k.book.Seeds(enoughAgreeing)))
@@ -199,13 +221,15 @@ func (k *Checker) judgeClock() {
 		k.env.SetClockState(c.count.outcome)
 	case c.count.running():
 		k.env.SetClockState(env.ClockUnchecked)
-	case c.agreeing >= enoughAgreeing, c.waited && someoneAgrees:
+	case c.fairlyAgreeing >= enoughAgreeing, c.waited && someoneAgrees:
 		k.env.SetClockState(env.ClockAgreed)
 	}
 }
 
 // NeedsPolls reports whether more polls would soon have the clock agreed, or its offset better known.
-func (k *Checker) NeedsPolls() bool { return k.check.agreeing < enoughAgreeing && !k.env.ClockIsOff() }
+func (k *Checker) NeedsPolls() bool {
+	return k.check.fairlyAgreeing < enoughAgreeing && !k.env.ClockIsOff() && k.drawsFairly()
+}
 
 // offset returns how far our clock is ahead of one that read theirs at some point of a round trip that has just ended.
 // It is 0 if the two may be the same.
@@ -219,12 +243,19 @@ func (k *Checker) offset(theirs time.Time, roundTrip time.Duration) time.Duratio
 
 // Compare takes the time in the reply of a peer that we have drawn, and reports whether it is close to ours.
 func (k *Checker) Compare(member keyspace.Point, theirs time.Time, roundTrip time.Duration) (agrees bool) {
-	c, offset := k.check, k.offset(theirs, roundTrip)
-	c.read(reading{member, offset})
+	return k.take(reading{member, k.offset(theirs, roundTrip), k.drawsFairly()})
+}
+
+func (k *Checker) take(r reading) (agrees bool) {
+	c := k.check
+	c.read(r)
 	c.replies = min(c.replies+1, clockVotes)
 	k.correctClock()
 	k.env.SetClockSpread(k.clockSpread())
-	agrees = offset.Abs() <= network.Skew
+	agrees = r.ahead.Abs() <= network.Skew
+	if agrees && r.fair {
+		c.fairlyAgreeing++
+	}
 	if agrees {
 		c.agreeing = min(c.agreeing+1, enoughAgreeing)
 		k.judgeClock()
