@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // The placed IDs outnumber the members, but held nothing when the record was saved.
@@ -35,9 +33,9 @@ func TestPlacedIDsDoNotDenyAKeyWhileTheMembersOfASmallNetworkAreSlow(t *testing.
 	for _, n := range honest {
 		n.delay = 2 * time.Second
 	}
-	denied := false
 	for range 5 {
-		denied = denied || errors.Is(reader.find(key).Err, ErrNotFound)
+		if errors.Is(reader.find(key).Err, ErrNotFound) {
+			t.Fatal("a saved key is not found while its holders answer 4 s late")
+		}
 	}
-	knownbug.Shows(t, "placed-and-slow", denied, "a saved key is not found while its holders answer 4 s late")
 }
