@@ -267,6 +267,7 @@ func (p *Peer) listed() {
 		p.nat.Check()
 	}
 	p.takePlace()
+	p.rollCall.Review()
 }
 
 // rescued runs when the peer has left an island. It may have caught up from Sybils, and saved records with them.

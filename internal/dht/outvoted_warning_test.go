@@ -6,8 +6,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // In these tests the founder knows that the evening's members are missing, and two others do not.
@@ -28,8 +26,9 @@ func TestTwoMembersWhoComeBackOnEmptyDisksDoNotOutvoteAWarning(t *testing.T) {
 		n.startWith(c.morning[0].contact)
 	}
 	c.run(2 * time.Minute)
-	denied := errors.Is(c.morning[1].find(content(0)).Err, ErrNotFound)
-	knownbug.Shows(t, "outvoted-warning", denied, "a saved key is not found")
+	if errors.Is(c.morning[1].find(content(0)).Err, ErrNotFound) {
+		t.Error("a saved key is not found")
+	}
 }
 
 // The travellers have been off since before the evening's members joined, and each finds that the other misses nobody.
@@ -52,6 +51,7 @@ func TestTwoMembersWhoNeverMetTheEveningsMembersDoNotOutvoteAWarning(t *testing.
 		n.startWith(founder.contact)
 	}
 	c.run(2 * time.Minute)
-	denied := errors.Is(travellers[0].find(content(0)).Err, ErrNotFound)
-	knownbug.Shows(t, "outvoted-warning", denied, "a saved key is not found")
+	if errors.Is(travellers[0].find(content(0)).Err, ErrNotFound) {
+		t.Error("a saved key is not found")
+	}
 }

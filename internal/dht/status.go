@@ -153,7 +153,7 @@ func (p *Peer) Status(now time.Time) Status {
 // A member counts those who have lapsed too, by giving the network's usual size. If the network has really shrunk,
 // its own answer tells the newcomer so. A client cannot answer, so its link would then never work.
 func (p *Peer) LinkSize() int {
-	size := p.roll.Size()
+	size := max(p.roll.Size(), p.rollCall.Size())
 	if p.Role() >= CatchingUp {
 		size = max(size, p.roll.UsualSize())
 	}

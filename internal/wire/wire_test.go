@@ -94,7 +94,7 @@ var (
 var examples = []Body{
 	&Refusal{CatchingUp},
 	&Ping{},
-	&Pong{Forgot: true, Short: true},
+	&Pong{Forgot: true, Short: true, New: true, Back: true, Enrolled: 50_000},
 	&Find{Point: point, Radius: 1 << 48, Ring: 1, Choice: Choice{Lot: 0x1234, Limit: 20}},
 	&Found{Whole: true, Advice: Advice{Open: 5, Needed: 6}, Size: 2_000_000, Count: 25, Contacts: contacts, Group: point},
 	&Get{Point: point, Page: firstPage, Stripe: 3, Have: []record.Version{{Owner: 7, Seq: 9}}},

@@ -59,6 +59,9 @@ func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
 // Expected returns the size that a founder or the link's maker has given, or else the link's. It is 0 without either.
 func (b *Book) Expected() float64 { return b.expected }
 
+// Linked returns the link's size, or 0.
+func (b *Book) Linked() float64 { return b.linked }
+
 // ReturnedWith returns the size in the lists that Restore has just loaded, if the peer had been introduced, or else 0.
 func (b *Book) ReturnedWith() float64 {
 	if !b.returned {

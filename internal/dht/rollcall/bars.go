@@ -10,7 +10,7 @@ import (
 // A Bar returns the number that those who answer must exceed, on a roll of n members.
 type Bar func(n float64) float64
 
-// ToSave is the writer's. Any two sets that clear it have an honest member in common, so it also lets the roll fall.
+// ToSave is the writer's. Any two sets that clear it have an honest member in common.
 // It takes a quorum of signers in any case, so a small network's readers need not allow for fewer.
 func ToSave(n float64) float64 { return max((n+liarsAmong(n))/2, record.Quorum-1) }
 

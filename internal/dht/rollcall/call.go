@@ -130,8 +130,6 @@ func (r *Roll) tell() {
 func (r *Roll) outcome(c *caller) (passed, clear bool) {
 	d := r.latest
 	switch {
-	case r.Needless(c.Bar):
-		return true, true
 	case d == nil:
 		return false, false
 	case d.passes(c.Call, deviations):

@@ -43,6 +43,7 @@ func (r *Roll) Hinders() bool {
 
 // declare lowers the roll to n, or to the size of the list if that is more.
 func (r *Roll) declare(n float64) {
+	r.standing.giveUp()
 	was := r.size()
 	if n >= was {
 		return

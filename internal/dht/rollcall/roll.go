@@ -2,8 +2,8 @@
 //
 // The roll is how many members the network has. A writer collects its receipts and then calls the roll, and a reader
 // calls the roll and then hears the key's holders. Their bars are so high that both have heard one honest member.
-// Members beyond a partition lapse from the lists like those who have left, so the roll falls only when a writer's
-// bar is cleared. journal/roll-call.md has the reasons.
+// Members beyond a partition lapse from the lists like those who have left, so the roll falls only when most of
+// it has answered. journal/roll-call.md has the reasons.
 package rollcall
 
 import (
@@ -23,16 +23,18 @@ import (
 const (
 	// drift is the part of the roll that a list may lack without being short. A size is not known more closely.
 	drift = 1.0 / 32
-	// reviewGap is the least time between two calls that only serve to lower the roll.
+	// reviewGap is the least time between two calls that only serve to review the roll.
 	reviewGap = 2 * time.Minute
-	// rollKey is on the shelf disk.Peers. It has the roll, and then the dates of its wait and of declared, in Unix seconds.
+	// rollKey is on the shelf disk.Peers. It has the roll, the dates of its wait and of declared in Unix seconds, and
+	// the standing.
 	rollKey = "roll"
 )
 
 // A Roll is one peer's.
 type Roll struct {
-	// Told returns the count in the peer's link, which stands in for a roll of its own. It is 0 if there is none.
-	Told func() float64
+	// Linked returns the count in the peer's link, which stands in for a roll of its own, and Told a voucher's correction
+	// of that, or else the same. They are 0 if there is none.
+	Linked, Told func() float64
 	// Forgot reports whether the peer has lost records that it had signed for, and has yet to recover.
 	Forgot func() bool
 	// Forgotten returns how many members are still in the list, though the operator has said that they are gone.
@@ -46,16 +48,17 @@ type Roll struct {
 	ep      *rpc.Endpoint
 	members *membership.Members
 
-	// kept is the most members that the peer has counted since a call last cleared ToSave, in all its lives. It is 0
+	// kept is the most members that the peer has counted since a call last cleared toJoin, in all its lives. It is 0
 	// until one has. seen is the same since the peer started or came back.
 	kept, seen float64
 	wait       wait
+	standing   standing
 	// declared is when an operator's word last lowered the roll, in Unix seconds. It is 0 after the longest lifetime.
 	declared int64
 	// written is the value on disk.
 	written string
-	// reviewed is when it last called the roll for the roll's own sake, and consulted when it last asked its Vouchers.
-	reviewed, consulted time.Time
+	// consulted is when it last asked its Vouchers.
+	consulted time.Time
 
 	// secret draws the panel of a large network.
 	secret uint64
@@ -73,7 +76,8 @@ type Roll struct {
 // New returns the Roll of a peer that has none yet.
 func New(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Roll {
 	r := &Roll{
-		Told: func() float64 { return 0 }, Forgot: func() bool { return false }, Save: func(disk.Entry) {},
+		Linked: func() float64 { return 0 }, Told: func() float64 { return 0 }, Forgot: func() bool { return false },
+		Save:      func(disk.Entry) {},
 		Forgotten: func() int { return 0 }, Vouchers: func() [][]wire.Contact { return nil },
 		env: e, ep: ep, members: members,
 	}
@@ -86,17 +90,25 @@ func (r *Roll) Ready() bool { return r.members.Knows(r.env.Self.Position) }
 
 // Pong returns the peer's answer to a roll call.
 func (r *Roll) Pong() *wire.Pong {
-	return &wire.Pong{Forgot: r.Forgot(), Short: r.Short(), Declared: r.Declared()}
+	s := &r.standing
+	return &wire.Pong{
+		Forgot: r.Forgot(), Short: r.Short(), Declared: r.Declared(),
+		New: s.isNew, Back: s.cleared == 0 || s.failing, Enrolled: uint32(s.enrolled),
+	}
 }
 
 // Assume gives the peer the roll that it would have some time after joining. It is for simulations.
 func (r *Roll) Assume() {
 	r.kept, r.seen = r.members.Size(), r.members.Size()
+	r.standing = standing{enrolled: r.kept, cleared: r.kept}
 	r.written = r.Entry().Value
 }
 
 // Away says that the peer has been, so that the others may have lowered the roll without it.
-func (r *Roll) Away() { r.seen, r.wait.watched = 0, 0 }
+func (r *Roll) Away() {
+	r.seen, r.wait.watched = 0, 0
+	r.standing.cleared, r.standing.next, r.standing.pause = 0, time.Time{}, 0
+}
 
 // Tick must be called once in every rpc.Tick.
 func (r *Roll) Tick() {
@@ -109,10 +121,11 @@ func (r *Roll) Tick() {
 	}
 	r.follow()
 	now, agreed := r.env.AgreedNow()
-	if !r.Short() {
+	if !r.Short() && !r.standing.failing {
 		r.wait = wait{}
 	} else if agreed && r.wait.tick(now, r.env.Rules.MaxLifetime) {
 		r.lower()
+		r.standing.giveUp()
 	}
 	if r.declared > 0 && r.env.Since(time.Unix(r.declared, 0)) > r.env.Rules.MaxLifetime {
 		r.declared = 0
@@ -120,23 +133,16 @@ func (r *Roll) Tick() {
 	if r.Short() && r.env.Since(r.consulted) >= reviewGap {
 		r.consult()
 	}
-	unsettled := r.kept == 0 || r.Short()
-	if unsettled && r.env.Since(r.reviewed) >= reviewGap && r.members.Size() > ToSave(r.members.Size()) {
-		r.reviewed = r.env.Now()
-		r.Call(Call{Job: r.ep.TableJob(), Bar: ToSave, Since: r.env.Now()}, func(passed bool) {
-			if passed {
-				r.lower()
-			}
-		})
-	}
+	r.Review()
 	r.write()
 }
 
 // Entry returns what a later life needs.
 func (r *Roll) Entry() disk.Entry {
 	e := disk.Entry{Shelf: disk.Peers, Key: rollKey}
-	if r.kept > 0 || r.wait.began > 0 {
-		e.Value = fmt.Sprintf("%.0f %d %d %d", r.kept, r.wait.began, r.wait.last/waitStep*waitStep, r.declared)
+	if s := &r.standing; r.kept > 0 || r.wait.began > 0 || s.isNew {
+		last := r.wait.last / waitStep * waitStep
+		e.Value = fmt.Sprintf("%.0f %d %d %d %.0f %t", r.kept, r.wait.began, last, r.declared, s.enrolled, s.isNew)
 	}
 	return e
 }
@@ -144,11 +150,13 @@ func (r *Roll) Entry() disk.Entry {
 // Restore takes the entries of an earlier life, by key. listed is the size of the network in its lists, if it had been
 // introduced. That is the roll of a store from before there were rolls.
 func (r *Roll) Restore(saved map[string]string, listed float64) {
-	var kept, began, last, declared uint32
-	if _, err := fmt.Sscan(saved[rollKey], &kept, &began, &last, &declared); err != nil {
-		r.kept = listed
+	var kept, began, last, declared, enrolled uint32
+	var isNew bool
+	if _, err := fmt.Sscan(saved[rollKey], &kept, &began, &last, &declared, &enrolled, &isNew); err != nil {
+		r.kept, r.standing.enrolled = listed, listed
 		return
 	}
+	r.standing = standing{isNew: isNew, enrolled: float64(enrolled), failing: began > 0}
 	r.kept, r.declared, r.written = float64(kept), int64(declared), saved[rollKey]
 	r.wait = wait{began: int64(began), last: int64(last)}
 }
@@ -178,6 +186,10 @@ func (r *Roll) listed() float64 {
 	return max(r.members.Size()-float64(r.Forgotten()), 1)
 }
 
+// Size returns the roll, or what stands in for it. A link must speak of so many, or it would found a new network on the
+// small side of a partition.
+func (r *Roll) Size() float64 { return r.remembered() }
+
 // size returns the roll.
 func (r *Roll) size() float64 { return max(r.remembered(), r.seen) }
 
@@ -186,7 +198,10 @@ func (r *Roll) remembered() float64 {
 	if r.kept > 0 {
 		return r.kept
 	}
-	return r.Told()
+	if r.standing.vouched {
+		return r.Told()
+	}
+	return max(r.Linked(), r.Told())
 }
 
 // Short reports whether the list lacks members of the roll, who may be beyond a partition.

@@ -50,8 +50,9 @@ type round struct {
 	wave []*member
 }
 
-// A tally has the seats of some members, and of those among them who are not short of their own rolls.
-type tally struct{ heard, sound int }
+// A tally has the seats of some members, of those among them who are not short of their own rolls, and of those who are
+// not new.
+type tally struct{ heard, sound, old int }
 
 // A member has a seat for each time that it was drawn.
 type member struct {
@@ -60,6 +61,9 @@ type member struct {
 	asked, replied bool
 	// there says that it is on our side. short and forgot are as in a Pong.
 	there, short, forgot bool
+	// said is all of its Pong, and vouches says that it is taken to be honest.
+	said    wire.Pong
+	vouches bool
 }
 
 func (r *Roll) newRound() *round {
@@ -75,21 +79,25 @@ func (r *Roll) newRound() *round {
 
 // passes reports whether the answers so far are enough for a call, by a margin of so many standard deviations.
 func (d *round) passes(c Call, margin float64) bool {
+	if d.scouting {
+		return false
+	}
 	all, sound := d.r.needs(c.Bar)
 	t := d.there
 	if c.Witnesses {
 		t = d.witnesses
 	}
-	return d.clears(t.heard, all, margin) || d.clears(t.sound, sound, margin)
+	witnessed := func(byWord bool) bool { return d.witnessed(t.old, c.Bar, byWord, margin) }
+	return (d.clears(t.heard, all, margin) && witnessed(false)) || (d.clears(t.sound, sound, margin) && witnessed(true))
 }
 
 // clears reports whether so many seats stand for more than bar members, by a margin of so many standard deviations.
 func (d *round) clears(seats int, bar, margin float64) bool {
-	if d.seats == 0 || bar >= d.size {
-		return false
+	if bar < 0 || d.seats == 0 || bar >= d.size {
+		return bar < 0
 	}
 	if !d.everyone {
-		share := max(bar, 0) / d.size
+		share := bar / d.size
 		bar += margin * d.size * math.Sqrt(share*(1-share)/float64(d.seats))
 	}
 	return float64(seats)*d.size > bar*float64(d.seats)
@@ -178,6 +186,7 @@ func (d *round) grow(seats int) {
 			call(c).seats++
 		}
 	}
+	d.callVouchers(call)
 	d.seats, d.there, d.witnesses = 0, tally{}, tally{}
 	for _, p := range d.called {
 		d.seats += p.seats
@@ -233,7 +242,7 @@ func (d *round) hear(p *member, reply wire.Body) {
 	p.replied = true
 	switch m := reply.(type) {
 	case *wire.Pong:
-		p.there, p.short, p.forgot = true, m.Short, m.Forgot
+		p.there, p.short, p.forgot, p.said = true, m.Short, m.Forgot, *m
 	case *wire.Refusal:
 		p.there, p.short = m.Reason == wire.Busy, true
 	default:
@@ -246,6 +255,9 @@ func (d *round) count(p *member) {
 	if !p.there {
 		return
 	}
+	if p.vouches && p.isSound() {
+		d.r.standing.vouched = true
+	}
 	d.there.add(p)
 	if !p.forgot {
 		d.witnesses.add(p)
@@ -256,5 +268,8 @@ func (t *tally) add(p *member) {
 	t.heard += p.seats
 	if !p.short {
 		t.sound += p.seats
+	}
+	if !p.said.New {
+		t.old += p.seats
 	}
 }

@@ -33,7 +33,7 @@ type setback struct {
 func (r *Roll) noteFailure(d *round) {
 	s := &setback{round: *d}
 	for _, p := range d.called {
-		if !p.there || p.forgot {
+		if !p.counts() {
 			s.missing = append(s.missing, p.Position)
 		}
 	}
@@ -73,9 +73,12 @@ func (d *round) foundMany() bool {
 	}
 	back := 0.0
 	for _, p := range d.called {
-		if p.there && !p.forgot {
+		if p.counts() {
 			back++
 		}
 	}
 	return back > backShare*float64(len(d.called))
 }
+
+// counts reports whether a member has done all that it can for any call.
+func (p *member) counts() bool { return p.there && !p.forgot && !p.said.New }
