@@ -95,6 +95,8 @@ type census struct {
 	members []member
 	around  neighbourhood
 	absent  absentees
+	// unwitnessed is as in a tally.
+	unwitnessed bool
 }
 
 func (r *Repairer) census() census {
@@ -137,7 +139,9 @@ func (r *Repairer) census() census {
 	for _, given := range r.Bootstrap() {
 		at(given.Position).trust += r.trustIn(given.Key)
 	}
-	return r.countAll(all)
+	c := r.countAll(all)
+	c.unwitnessed = r.unwitnessed(all)
+	return c
 }
 
 // trustIn returns the weight of a bootstrap peer's word. A voucher has that of them all.
@@ -185,6 +189,7 @@ func (r *Repairer) tallyAt(c census, point keyspace.Point, broadly bool) tally {
 		awake: known && !a.awake.After(a.since), lacked: a.whole.Before(a.since), covered: !a.gapEnd.After(a.since),
 		closed: !a.gapEnd.After(a.whole) || r.outlived(a.gapEnd), around: c.around, absent: c.absent,
 	}
+	t.unwitnessed = c.unwitnessed
 	if a.whole.IsZero() && a.counted < mayBeOld {
 		t.counted = noDoubt // Its lists may be from after the others had lapsed.
 	}
@@ -391,7 +396,7 @@ func (r *Repairer) inDoubt(point keyspace.Point) tally {
 // indispensable returns which of the awaited a reader must hear before it believes a record, and how many they are.
 // One who has caught up speaks for those who only ran.
 func (t tally) indispensable() (least wait, count int) {
-	if t.caughtUp > 0 || t.offering {
+	if (t.caughtUp > 0 || t.offering) && !t.unwitnessed {
 		return isOwing, t.owing
 	}
 	return hasRun, t.owing + t.ran
@@ -423,6 +428,7 @@ func (t tally) leastNamed() wait {
 // doubts returns what an answer for a point has to say beside its sources.
 func (r *Repairer) doubts(point keyspace.Point) (unsure, outdated bool) {
 	outdated = r.inDoubt(point).unnamed() >= mayBeOld && !r.confirmed(point)
+	outdated = outdated || (!r.catchUp.done && r.justRestored())
 	return r.fullDuty(point) == storage.Unsure, outdated
 }
 
