@@ -25,8 +25,7 @@ const (
 	drift = 1.0 / 32
 	// reviewGap is the least time between two calls that only serve to review the roll.
 	reviewGap = 2 * time.Minute
-	// rollKey is on the shelf disk.Peers. It has the roll, the dates of its wait and of declared in Unix seconds, and
-	// the standing.
+	// rollKey is on the shelf disk.Peers. It has the roll, the dates of its wait, declared and the standing.
 	rollKey = "roll"
 )
 
@@ -69,8 +68,8 @@ type Roll struct {
 	waves   int
 	callers []*caller
 	wake    timer.Timer
-	// failed says that the latest call has.
-	failed bool
+	// suspects says that a call has failed or the polls have fallen, and no call has passed since.
+	suspects bool
 }
 
 // New returns the Roll of a peer that has none yet.
@@ -119,6 +118,7 @@ func (r *Roll) Tick() {
 	if !r.Ready() {
 		return
 	}
+	r.suspects = r.suspects || r.isFall(r.ep.Gauge.ResponseRate())
 	r.follow()
 	now, agreed := r.env.AgreedNow()
 	if !r.Short() && !r.standing.failing {
