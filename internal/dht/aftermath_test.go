@@ -128,9 +128,12 @@ func TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils(t *test
 		t.Errorf("the lookup gave %d records and error %v", len(r.Records), r.Err)
 	}
 
-	// The same link works for a newcomer who reaches its maker.
-	other := w.add()
-	other.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = maker.LinkSize(), maker.contact.Key }
+	// The same link works for a newcomer who reaches its maker, once that has given up on the dead.
+	other, linked := w.add(), maker.LinkSize()
+	other.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = linked, maker.contact.Key }
+	for _, n := range mainland[:10] {
+		n.rollCall.Assume()
+	}
 	other.startWith(maker.contact, mainland[8].contact)
 	w.run(15 * time.Second)
 	other.expect(content(0), maker.publisher.Latest(content(0)))

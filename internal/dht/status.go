@@ -153,7 +153,7 @@ func (p *Peer) Status(now time.Time) Status {
 // A member counts those who have lapsed too, by giving the network's usual size. If the network has really shrunk,
 // its own answer tells the newcomer so. A client cannot answer, so its link would then never work.
 func (p *Peer) LinkSize() int {
-	size := max(p.roll.Size(), p.rollCall.Size())
+	size := p.rollCall.Number() // A link to a side of a partition must not found a new network there.
 	if p.Role() >= CatchingUp {
 		size = max(size, p.roll.UsualSize())
 	}

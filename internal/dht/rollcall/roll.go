@@ -186,10 +186,6 @@ func (r *Roll) listed() float64 {
 	return max(r.members.Size()-float64(r.Forgotten()), 1)
 }
 
-// Size returns the roll, or what stands in for it. A link must speak of so many, or it would found a new network on the
-// small side of a partition.
-func (r *Roll) Size() float64 { return r.remembered() }
-
 // size returns the roll.
 func (r *Roll) size() float64 { return max(r.remembered(), r.seen) }
 
