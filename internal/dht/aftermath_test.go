@@ -132,7 +132,9 @@ func TestALinkThatIsMadeAnHourAfterADisasterStillShowsUpAnIslandOfSybils(t *test
 	other, linked := w.add(), maker.LinkSize()
 	other.adjust = func(cfg *Config) { cfg.Members, cfg.Inviter = linked, maker.contact.Key }
 	for _, n := range mainland[:10] {
-		n.rollCall.Assume()
+		if n.Peer != nil {
+			n.rollCall.Assume()
+		}
 	}
 	other.startWith(maker.contact, mainland[8].contact)
 	w.run(15 * time.Second)

@@ -4,6 +4,7 @@ package dht
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/disk"
 	"github.com/lanternway/lanternway/internal/dht/membership"
-	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -19,9 +19,11 @@ import (
 
 // afterAnEvening returns a club of 12 whose first two members have slept through an update of key 0 and a new key 1.
 // All are off.
-func afterAnEvening(t *testing.T) (c club, first record.Record) {
+func afterAnEvening(t *testing.T) (c club, first record.Record) { return afterAnEveningWithout(t, 2) }
+
+func afterAnEveningWithout(t *testing.T, sleepers int) (c club, first record.Record) {
 	w := newWorld(t, 12)
-	c = club{w, w.nodes[2:12:12], w.nodes[:2:2]}
+	c = club{w, w.nodes[sleepers:12:12], w.nodes[:sleepers:sleepers]}
 	first = c.evening[1].save(lasting(0, 1))
 	c.switchTo(c.evening, 2*time.Hour)
 	c.evening[1].save(lasting(0, 2))
@@ -97,15 +99,32 @@ func TestAFounderThatHasStartedAfreshDoesNotSpeakForTheCommunityThatItJoins(t *t
 	}
 }
 
+// With a third sleeper or more friends, so many answer that the readers' roll calls alone would let a record settle.
 func TestTheMembersOfANewFounderDoNotSpeakForTheCommunityThatItJoins(t *testing.T) {
 	t.Parallel()
-	c, _ := afterAnEvening(t)
-	c.switchOn(c.morning)
-	founder, _ := c.foundAnew(true)
-	if err := founder.join(2, nil, c.morning...); err != nil {
-		t.Fatal(err)
+	for _, on := range []struct{ sleepers, friends int }{{2, 1}, {4, 1}, {2, 5}} {
+		t.Run(fmt.Sprintf("%+v", on), func(t *testing.T) {
+			t.Parallel()
+			c, _ := afterAnEveningWithout(t, on.sleepers)
+			c.switchOn(c.morning)
+			founder, friend := c.foundAnew(true)
+			for range on.friends - 1 {
+				c.add().startWith(founder.contact)
+			}
+			c.run(time.Minute)
+			if err := founder.join(2, nil, c.morning...); err != nil {
+				t.Fatal(err)
+			}
+			c.run(20 * time.Second)
+			if c.answersWrongly(c.morning[1], founder, friend) {
+				t.Fatal("an old version or a denial is settled")
+			}
+			c.switchOn(c.evening)
+			c.run(time.Minute)
+			friend.expect(content(0), c.evening[1].publisher.Latest(content(0)))
+			friend.expect(content(2))
+		})
 	}
-	knownbug.Shows(t, "merged-member", c.answersWrongly(c.morning[1]), "an old version or a denial is settled")
 }
 
 // The first release kept only the contacts in its routing table.

@@ -109,6 +109,8 @@ type Peer struct {
 	// outdated says that there are others like that, whom no reader can ask. named counts all that it has ever named.
 	needs, awaits []*source
 	outdated      bool
+	// restored says that it is just back on a backup.
+	restored bool
 	// current is as in its answer.
 	current bool
 	named   int

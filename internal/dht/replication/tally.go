@@ -220,7 +220,7 @@ func (r *Repairer) tallyAt(c census, point keyspace.Point, broadly bool) tally {
 			t.add(&n.report, heardOut, d <= max(near, r.radius))
 		}
 		// One that misses nobody and has not let itself be heard out in time settles records, as it could by lying.
-		missesNobody := n.caughtUp && n.gapEnd.IsZero() && r.env.Since(n.spokeAt) <= forgetAfter
+		missesNobody := n.caughtUp && !n.untried && n.gapEnd.IsZero() && r.env.Since(n.spokeAt) <= forgetAfter
 		if mayHold := speaks || !n.compared; missesNobody && mayHold && a.overdue(r.env.Now()) {
 			t.attended = true
 		}
@@ -427,7 +427,7 @@ func (t tally) leastNamed() wait {
 
 // doubts returns what an answer for a point has to say beside its sources.
 func (r *Repairer) doubts(point keyspace.Point) (unsure, outdated bool) {
-	outdated = r.inDoubt(point).unnamed() >= mayBeOld && !r.confirmed(point)
+	outdated = (r.inDoubt(point).unnamed() >= mayBeOld && !r.confirmed(point)) || r.Ignorant()
 	outdated = outdated || (!r.catchUp.done && r.justRestored())
 	return r.fullDuty(point) == storage.Unsure, outdated
 }

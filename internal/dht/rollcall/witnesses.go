@@ -16,7 +16,8 @@ import (
 
 // A standing is what a peer's own calls have shown of its place.
 type standing struct {
-	// isNew says that the peer has never been on the roll, and has yet to pass toJoin. It is on disk.
+	// isNew says that the peer has never been on the roll, and has yet to pass toJoin in a network that can save.
+	// It is on disk.
 	isNew bool
 	// enrolled is how many members of its roll are no longer new, at least. It is on disk too.
 	enrolled float64
@@ -24,6 +25,8 @@ type standing struct {
 	cleared float64
 	// vouched says that a voucher has answered who is neither new nor short. Any other may count only a side.
 	vouched bool
+	// reviewed is the size of its list at its last try, and claimed is the roll that others then had.
+	reviewed, claimed float64
 	// failing says that it has tried since and failed. It tries again at next, which is after pause.
 	failing, calling bool
 	next             time.Time
@@ -46,6 +49,12 @@ func (r *Roll) BeNew() {
 	r.write()
 }
 
+// Tried reports whether the peer has passed a call in a network that could save. Otherwise it cannot know who is missing.
+func (r *Roll) Tried() bool { return r.standing.enrolled > 0 }
+
+// Ignorant reports whether the peer is not Tried, and has been told of such a network, most of which it cannot hear.
+func (r *Roll) Ignorant() bool { return !r.Tried() && r.standing.failing && r.standing.claimed > 0 }
+
 // Review has a peer call the roll for the roll's own sake, if it is new or back, or its list has changed in size.
 func (r *Roll) Review() {
 	s := &r.standing
@@ -56,6 +65,9 @@ func (r *Roll) Review() {
 	s.calling = true
 	r.Call(Call{Job: r.ep.TableJob(), Bar: toJoin, Since: r.env.Now()}, func(passed bool) {
 		s.calling, s.failing = false, !passed
+		if d := r.latest; !d.scouting {
+			s.reviewed, s.claimed = d.size, d.claimed()
+		}
 		if passed {
 			r.enrol(r.latest)
 		}
@@ -70,7 +82,10 @@ func (r *Roll) Review() {
 
 func (r *Roll) needsReview() bool {
 	s, size := &r.standing, r.listed()
-	unproven := size >= record.Quorum && (s.cleared == 0 || s.enrolled < (1-drift)*size)
+	unproven := s.cleared == 0 || s.enrolled < (1-drift)*size
+	if size < record.Quorum {
+		unproven = r.members.Size() != s.reviewed // Whoever has come may know of a larger network.
+	}
 	return unproven || r.kept == 0 || r.Short() || s.failing
 }
 
@@ -79,7 +94,7 @@ func (r *Roll) enrol(d *round) {
 	s := &r.standing
 	fall := max(r.kept-r.listed(), 0)
 	r.lower()
-	s.isNew, s.enrolled = false, max(s.enrolled-fall, 0)
+	s.enrolled = max(s.enrolled-fall, min(s.enrolled, 1))
 	if d.size < record.Quorum {
 		return
 	}
@@ -90,7 +105,7 @@ func (r *Roll) enrol(d *round) {
 	} else if s.pause == reviewGap && newcomers <= threat.MostSybils*float64(d.there.heard) {
 		known = max(known, s.cleared)
 	}
-	s.enrolled, s.cleared = min(max(s.enrolled, known), r.kept), d.size
+	s.isNew, s.enrolled, s.cleared = false, min(max(s.enrolled, known, 1), r.kept), d.size
 }
 
 // giveUp stops waiting for the members who have been enrolled so far.
@@ -102,8 +117,8 @@ func (d *round) witnessed(old int, bar Bar, byWord bool, margin float64) bool {
 	r := d.r
 	majority := func(n float64) float64 { return min(bar(n), toJoin(n)) }
 	need := majority(r.standing.enrolled)
-	if byWord {
-		need = min(threat.Plenty*r.remembered(), majority(r.remembered()))
+	if before := r.remembered(); byWord && before >= record.Quorum {
+		need = min(threat.Plenty*before, majority(before))
 	}
 	// When a network is founded, its links count members who are still new.
 	vouches := func(p *member) bool { return p.vouches && p.isSound() }
@@ -121,10 +136,10 @@ func (d *round) witnessed(old int, bar Bar, byWord bool, margin float64) bool {
 
 func (p *member) isSound() bool { return p.there && !p.short && !p.said.New }
 
-// callVouchers adds them to the round of a peer that has no roll yet. They have no seats unless they were drawn.
+// callVouchers adds them to the round of a peer that is not Tried. They have no seats unless they were drawn.
 func (d *round) callVouchers(call func(wire.Contact) *member) {
 	for _, group := range d.r.Vouchers() {
-		if d.r.kept == 0 && len(group) == 1 {
+		if !d.r.Tried() && len(group) == 1 {
 			call(group[0]).vouches = true
 		}
 	}
@@ -142,13 +157,15 @@ func (d *round) mostAreCurrent() bool {
 	return d.clears(seats, max(toJoin(d.size), d.size/2), deviations)
 }
 
-// claimed returns the largest roll that more members have than could lie, if the list were the whole network.
+// claimed returns the largest roll that a voucher has, or more members than could lie if the list were the whole
+// network.
 func (d *round) claimed() float64 {
 	claimants := slices.DeleteFunc(slices.Clone(d.called), func(p *member) bool { return p.said.Enrolled == 0 })
 	slices.SortFunc(claimants, func(a, b *member) int { return cmp.Compare(b.said.Enrolled, a.said.Enrolled) })
 	seats := 0
 	for _, p := range claimants {
-		if seats += p.seats; d.clears(seats, d.size/threat.OneIn, deviations) {
+		seats += p.seats
+		if p.vouches || d.clears(seats, d.size/threat.OneIn, deviations) {
 			return float64(p.said.Enrolled)
 		}
 	}
