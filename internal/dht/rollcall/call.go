@@ -1,7 +1,6 @@
 package rollcall
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -90,8 +89,8 @@ func (r *Roll) ask() {
 		r.latest.goOn(served)
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
-	case len(r.callers) > 0 && r.ep.RollWait() > 0:
-		r.env.Reset(&r.wake, r.ep.RollWait())
+	case len(r.callers) > 0 && r.ep.RollWait(r.urgent()) > 0:
+		r.env.Reset(&r.wake, r.ep.RollWait(r.urgent()))
 	case len(r.callers) > 0:
 		r.begin()
 	}
@@ -114,7 +113,7 @@ func (r *Roll) outranks(d *round) bool {
 
 // urgent returns the job of the most urgent caller.
 func (r *Roll) urgent() *rpc.Job {
-	return slices.MinFunc(r.callers, func(a, b *caller) int { return cmp.Compare(a.Job.Purpose, b.Job.Purpose) }).Job
+	return slices.MinFunc(r.callers, func(a, b *caller) int { return a.Job.Compare(b.Job) }).Job
 }
 
 func (r *Roll) tell() {

@@ -68,7 +68,7 @@ func (r *Roll) newRound() *round {
 	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
 	sending := func(bytes int) {
 		job.Charge(bytes)
-		r.ep.SentForRoll(bytes)
+		r.ep.SentForRoll(job, bytes)
 	}
 	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: sending}, r.advance)
 	return d

@@ -98,8 +98,8 @@ type Uplink struct {
 	background timer.Bucket
 	// retries is run up by the rounds that its writers repeat.
 	retries timer.Bucket
-	// roll is run up by the pings of its roll calls, and half by all that it sends, against half of the cap.
-	roll, half timer.Bucket
+	// roll and bulkRoll are run up by the pings of roll calls, and half by all that is sent, against half of the cap.
+	roll, bulkRoll, half timer.Bucket
 	// Every answer is booked in all. Those to a request with a pass are in proven too, and get the better rank of the two.
 	all, proven ledger
 	// regulars are the hosts that have been answered with their pass while the cap had room to spare. They have
