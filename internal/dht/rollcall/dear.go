@@ -12,8 +12,8 @@ const fairPanel, fairWait = 4 * firstPanel, rpc.ReplyWait / 2
 
 // Dear reports whether a reader's call takes more than a fairPanel, or a long wait for its turn. That is so just when the
 // network can least bear it, so a reader that has records to return does without.
-func (r *Roll) Dear() bool {
-	if r.ep.RollWait() > fairWait {
+func (r *Roll) Dear(job *rpc.Job) bool {
+	if r.ep.RollWait(job) > fairWait {
 		return true
 	}
 	d := r.latest
@@ -25,11 +25,8 @@ func (r *Roll) Dear() bool {
 
 // warn lets the callers reconsider before a panel grows for their sake.
 func (r *Roll) warn() {
-	if !r.Dear() {
-		return
-	}
 	for _, c := range slices.Clone(r.callers) {
-		if reconsider := c.Reconsider; reconsider != nil && slices.Contains(r.callers, c) {
+		if reconsider := c.Reconsider; reconsider != nil && r.Dear(c.Job) && slices.Contains(r.callers, c) {
 			c.Reconsider = nil
 			reconsider()
 		}

@@ -11,7 +11,7 @@ import (
 func TestACallerThatReconsidersIsSparedTheFullPanel(t *testing.T) {
 	s := newScene(3000)
 	s.Assume()
-	if !s.passes(ToDeny) || s.Dear() {
+	if !s.passes(ToDeny) || s.Dear(new(rpc.Job)) {
 		t.Fatal("a call among members who all answer has failed, or is dear")
 	}
 	s.answer(1900, wire.Pong{})
@@ -19,10 +19,10 @@ func TestACallerThatReconsidersIsSparedTheFullPanel(t *testing.T) {
 	var stop func()
 	call := Call{Job: new(rpc.Job), Bar: ToDeny, Since: s.Now(), Reconsider: func() { stop() }}
 	stop = s.Call(call, func(bool) { t.Error("the call has gone on to its end") })
-	if s.Advance(5 * time.Second); s.pings > 2*fairPanel || !s.Dear() {
-		t.Errorf("it has taken %d pings, and Dear is %v", s.pings, s.Dear())
+	if s.Advance(5 * time.Second); s.pings > 2*fairPanel || !s.Dear(new(rpc.Job)) {
+		t.Errorf("it has taken %d pings, and Dear is %v", s.pings, s.Dear(new(rpc.Job)))
 	}
-	if s.run(Lifetime + rpc.Tick); s.Dear() {
+	if s.run(Lifetime + rpc.Tick); s.Dear(new(rpc.Job)) {
 		t.Error("it stays dear")
 	}
 }
