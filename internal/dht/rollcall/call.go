@@ -72,10 +72,6 @@ func (r *Roll) advance() {
 		return
 	}
 	r.follow()
-	if d := r.latest; d != nil && d.scouting && (d.foundMany() || !r.stands(r.setback)) {
-		d.asking.Close()
-		r.latest, r.setback = nil, nil
-	}
 	r.tell()
 	r.warn()
 	r.ask()
@@ -83,18 +79,22 @@ func (r *Roll) advance() {
 
 // ask sends the pings that the callers need, and calls nobody back.
 func (r *Roll) ask() {
+	hopeful := slices.DeleteFunc(slices.Clone(r.callers), r.stands)
+	if len(hopeful) < len(r.callers) {
+		r.scout()
+	}
 	var served []*caller
 	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
-		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.Since) })
+		served = slices.DeleteFunc(slices.Clone(hopeful), func(c *caller) bool { return d.began.Before(c.Since) })
 	}
 	switch {
 	case len(served) > 0:
 		r.latest.goOn(served)
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
-	case len(r.callers) > 0 && r.ep.RollWait(r.urgent()) > 0:
+	case len(hopeful) > 0 && r.ep.RollWait(r.urgent()) > 0:
 		r.env.Reset(&r.wake, r.ep.RollWait(r.urgent()))
-	case len(r.callers) > 0:
+	case len(hopeful) > 0:
 		r.begin()
 	}
 }
@@ -123,6 +123,9 @@ func (r *Roll) tell() {
 	for _, c := range slices.Clone(r.callers) {
 		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
 			r.drop(c)
+			if passed && r.stands(c) {
+				r.endSetback()
+			}
 			r.suspects = !passed
 			c.done(passed)
 		}
@@ -131,11 +134,14 @@ func (r *Roll) tell() {
 
 func (r *Roll) outcome(c *caller) (passed, clear bool) {
 	d := r.latest
+	passes := d != nil && d.passes(c.Call, deviations)
 	switch {
-	case d == nil:
+	case passes && !d.began.Before(c.Since):
+		return true, true
+	case r.stands(c):
+		return false, r.setback.isConfirmed(r.env.Now())
+	case passes || d == nil:
 		return false, false
-	case d.passes(c.Call, deviations):
-		return true, !d.began.Before(c.Since)
 	}
 	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
 		return false, false
@@ -148,12 +154,6 @@ func (r *Roll) begin() {
 	if r.latest != nil {
 		r.latest.asking.Close()
 	}
-	if r.setback != nil && !r.stands(r.setback) {
-		r.setback = nil
-	}
 	r.latest = r.newRound()
-	if r.setback != nil {
-		r.latest.scout(r.setback)
-	}
 	r.latest.goOn(nil)
 }

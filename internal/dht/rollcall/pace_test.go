@@ -37,7 +37,7 @@ func TestAFailureThatStandsDoesNotFailACallWithALowerBar(t *testing.T) {
 	s.answer(30, wire.Pong{})
 	for range 20 {
 		s.callAgainAndAgain(5 * time.Second)
-		if s.latest.scouting && !s.passes(ToSettle) {
+		if !s.passes(ToSettle) {
 			t.Fatal("half of the members settle nothing")
 		}
 	}

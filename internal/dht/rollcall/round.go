@@ -45,8 +45,6 @@ type round struct {
 	// grown says that it also had new members.
 	retried, gained int
 	grown           bool
-	// scouting says that it only looks for members who were missing from a failed round.
-	scouting bool
 	// wave has those whom the latest asked, in order.
 	wave []*member
 }
@@ -80,9 +78,6 @@ func (r *Roll) newRound() *round {
 
 // passes reports whether the answers so far are enough for a call, by a margin of so many standard deviations.
 func (d *round) passes(c Call, margin float64) bool {
-	if d.scouting {
-		return false
-	}
 	all, sound := d.r.needs(c.Bar)
 	t := d.there
 	if c.Witnesses {
@@ -123,7 +118,7 @@ func (d *round) goOn(served []*caller) {
 	mayGrow := !d.everyone && d.seats < fullPanel && !dropping
 	grows := joined || d.waves == 0 || (mayGrow && passWith(-deviations))
 	retries := d.waves < leastWaves || d.grown || lossy
-	if !d.scouting && d.waves < mostWaves && (grows || retries) {
+	if d.waves < mostWaves && (grows || retries) {
 		d.grown = grows
 		if grows {
 			growth := 4
@@ -136,9 +131,7 @@ func (d *round) goOn(served []*caller) {
 	}
 	if !d.asking.Waiting() {
 		d.ended = d.r.env.Now()
-		if !d.scouting {
-			d.r.noteFailure(d)
-		}
+		d.r.noteFailure(d)
 		d.r.env.Reset(&d.r.wake, 0)
 	}
 }
@@ -243,6 +236,11 @@ func (d *round) hear(p *member, reply wire.Body) {
 	if p.replied {
 		return
 	}
+	p.take(reply)
+	d.count(p)
+}
+
+func (p *member) take(reply wire.Body) {
 	p.replied = true
 	switch m := reply.(type) {
 	case *wire.Pong:
@@ -252,7 +250,6 @@ func (d *round) hear(p *member, reply wire.Body) {
 	default:
 		p.there = true // It could as well have sent a Pong.
 	}
-	d.count(p)
 }
 
 func (d *round) count(p *member) {

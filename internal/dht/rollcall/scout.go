@@ -2,16 +2,16 @@ package rollcall
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/env"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A failed round costs three waves, and its cause can last for hours. So it stands for a time that goes by what it has
-// cost. Rounds meanwhile only scout: they ping a few of the members who were missing, once. If many of those are back,
+// cost. Calls meanwhile only send scouts: they ping a few of the members who were missing, once. If many of those are back,
 // the roll is called in full at once. Liars who come and go can only cause the round that there would otherwise be.
 
 const (
@@ -19,7 +19,7 @@ const (
 	standsPerMiss, longestStand = 250 * time.Millisecond, 30 * time.Second
 	// freeFailures in a row do not stand at all, since chance or a brief fault may have caused them.
 	freeFailures = 3
-	// A scouting round pings scouts members, of whom over backShare must answer.
+	// The scouts go to so many members, of whom over backShare must answer.
 	scouts, backShare = 8, 0.25
 )
 
@@ -28,10 +28,13 @@ type setback struct {
 	round   round
 	until   time.Time
 	missing []keyspace.Point
+	// scouts is set while they are out, and confirmed is when the round or the last of them had had their time.
+	scouts    *rpc.Fanout
+	confirmed time.Time
 }
 
 func (r *Roll) noteFailure(d *round) {
-	s := &setback{round: *d}
+	s := &setback{round: *d, confirmed: d.ended}
 	for _, p := range d.called {
 		if !p.counts() {
 			s.missing = append(s.missing, p.Position)
@@ -40,41 +43,66 @@ func (r *Roll) noteFailure(d *round) {
 	cost := min(time.Duration(d.waves*len(s.missing))*standsPerMiss, longestStand)
 	r.wasted.Spend(d.ended, cost)
 	s.until = d.ended.Add(r.wasted.Forgive(d.ended, (freeFailures+1)*cost) - freeFailures*cost)
+	r.endSetback()
 	r.setback = s
 }
 
-// stands reports whether a full round would only fail every present caller again.
-func (r *Roll) stands(s *setback) bool {
-	now, d := r.env.Now(), &s.round
-	mayPass := func(c *caller) bool {
-		waitsLonger := c.Until.Sub(now) > rpc.ReplyWait/2
-		return waitsLonger || d.passes(c.Call, deviations)
+// stands reports whether another round would only fail a caller again.
+func (r *Roll) stands(c *caller) bool {
+	s := r.setback
+	if s == nil || !r.env.Now().Before(s.until) {
+		return false
 	}
-	resized := math.Abs(r.members.Size()-d.size) > drift*d.size
-	return now.Before(s.until) && !resized && !slices.ContainsFunc(r.callers, mayPass)
+	waitsLonger := c.Until.Sub(c.Since) > rpc.ReplyWait/2
+	resized := math.Abs(r.members.Size()-s.round.size) > drift*s.round.size
+	return !waitsLonger && !resized && !s.round.passes(c.Call, deviations)
 }
 
-// scout makes d a scouting round. It has no seats, and so clears no bar.
-func (d *round) scout(s *setback) {
-	d.scouting = true
-	for _, position := range env.Draw(d.r.env.Rand, s.missing, scouts) {
-		if e, listed := d.r.members.Zone.Get(position); listed {
-			c, _ := d.r.members.Contact(e)
-			d.called = append(d.called, &member{Contact: c})
-		}
-	}
-	d.ping()
+// isConfirmed reports whether the round or its scouts have only just shown that the members are still missing.
+func (s *setback) isConfirmed(now time.Time) bool {
+	return s.scouts == nil && now.Sub(s.confirmed) < rpc.ReplyWait
 }
 
-// foundMany reports whether so many scouts have answered that the roll is worth calling again.
-func (d *round) foundMany() bool {
-	back := 0.0
-	for _, p := range d.called {
-		if p.counts() {
-			back++
+// scout pings some of the missing, unless that is under way or has just been done.
+func (r *Roll) scout() {
+	s, job := r.setback, r.urgent()
+	if s.scouts != nil || s.isConfirmed(r.env.Now()) {
+		return
+	}
+	drawn, back := env.Draw(r.env.Rand, s.missing, scouts), 0
+	review := func() {
+		switch {
+		case s != r.setback:
+		case float64(back) > backShare*float64(len(drawn)):
+			r.endSetback()
+		case !s.scouts.Waiting():
+			s.scouts.Close()
+			s.scouts, s.confirmed = nil, r.env.Now()
+		}
+		r.env.Reset(&r.wake, 0)
+	}
+	s.scouts = r.ep.Fanout(&rpc.Job{Purpose: min(job.Purpose, wire.ForPublish), Sending: job.Charge}, review)
+	for _, position := range drawn {
+		if e, listed := r.members.Zone.Get(position); listed {
+			c, _ := r.members.Contact(e)
+			s.scouts.Ask(c, &wire.Ping{}, r.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
+				var p member
+				if p.take(reply.Body); p.counts() {
+					back++
+				}
+			})
 		}
 	}
-	return back > backShare*float64(len(d.called))
+	if !s.scouts.Waiting() {
+		review()
+	}
+}
+
+func (r *Roll) endSetback() {
+	if s := r.setback; s != nil && s.scouts != nil {
+		s.scouts.Close()
+	}
+	r.setback = nil
 }
 
 // counts reports whether a member has done all that it can for any call.

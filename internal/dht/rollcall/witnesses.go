@@ -63,9 +63,10 @@ func (r *Roll) Review() {
 		return
 	}
 	s.calling = true
-	r.Call(Call{Job: r.ep.TableJob(), Bar: toJoin, Since: r.env.Now()}, func(passed bool) {
+	since := r.env.Now()
+	r.Call(Call{Job: r.ep.TableJob(), Bar: toJoin, Since: since}, func(passed bool) {
 		s.calling, s.failing = false, !passed
-		if d := r.latest; !d.scouting {
+		if d := r.latest; d != nil && !d.began.Before(since.Add(-Lifetime)) {
 			s.reviewed, s.claimed = d.size, d.claimed()
 		}
 		if passed {
