@@ -1,7 +1,6 @@
 package rollcall
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +22,8 @@ type Call struct {
 	Since time.Time
 	// Until, if set, is how long replies are awaited at least. It is for a caller who has seen that members are slow.
 	Until time.Time
+	// Reconsider, if set, is called once if the roll turns out to be Dear, so that the caller can stop in time.
+	Reconsider func()
 }
 
 type caller struct {
@@ -71,28 +72,29 @@ func (r *Roll) advance() {
 		return
 	}
 	r.follow()
-	if d := r.latest; d != nil && d.foundMany() {
-		d.asking.Close()
-		r.latest, r.setback = nil, nil
-	}
 	r.tell()
+	r.warn()
 	r.ask()
 }
 
 // ask sends the pings that the callers need, and calls nobody back.
 func (r *Roll) ask() {
+	hopeful := slices.DeleteFunc(slices.Clone(r.callers), r.stands)
+	if len(hopeful) < len(r.callers) {
+		r.scout()
+	}
 	var served []*caller
 	if d := r.latest; d != nil && d.ended.IsZero() && !r.outranks(d) {
-		served = slices.DeleteFunc(slices.Clone(r.callers), func(c *caller) bool { return d.began.Before(c.Since) })
+		served = slices.DeleteFunc(slices.Clone(hopeful), func(c *caller) bool { return d.began.Before(c.Since) })
 	}
 	switch {
 	case len(served) > 0:
 		r.latest.goOn(served)
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
-	case len(r.callers) > 0 && r.ep.RollWait() > 0:
-		r.env.Reset(&r.wake, r.ep.RollWait())
-	case len(r.callers) > 0:
+	case len(hopeful) > 0 && r.ep.RollWait(r.urgent()) > 0:
+		r.env.Reset(&r.wake, r.ep.RollWait(r.urgent()))
+	case len(hopeful) > 0:
 		r.begin()
 	}
 }
@@ -114,13 +116,16 @@ func (r *Roll) outranks(d *round) bool {
 
 // urgent returns the job of the most urgent caller.
 func (r *Roll) urgent() *rpc.Job {
-	return slices.MinFunc(r.callers, func(a, b *caller) int { return cmp.Compare(a.Job.Purpose, b.Job.Purpose) }).Job
+	return slices.MinFunc(r.callers, func(a, b *caller) int { return a.Job.Compare(b.Job) }).Job
 }
 
 func (r *Roll) tell() {
 	for _, c := range slices.Clone(r.callers) {
 		if passed, clear := r.outcome(c); clear && slices.Contains(r.callers, c) {
 			r.drop(c)
+			if passed && r.stands(c) {
+				r.endSetback()
+			}
 			r.suspects = !passed
 			c.done(passed)
 		}
@@ -129,13 +134,14 @@ func (r *Roll) tell() {
 
 func (r *Roll) outcome(c *caller) (passed, clear bool) {
 	d := r.latest
+	passes := d != nil && d.passes(c.Call, deviations)
 	switch {
-	case r.Needless(c.Bar):
+	case passes && !d.began.Before(c.Since):
 		return true, true
-	case d == nil:
+	case r.stands(c):
+		return false, r.setback.isConfirmed(r.env.Now())
+	case passes || d == nil:
 		return false, false
-	case d.passes(c.Call, deviations):
-		return true, !d.began.Before(c.Since)
 	}
 	if d.ended.IsZero() || r.env.Now().Before(c.Until) {
 		return false, false
@@ -148,12 +154,6 @@ func (r *Roll) begin() {
 	if r.latest != nil {
 		r.latest.asking.Close()
 	}
-	if r.setback != nil && !r.stands(r.setback) {
-		r.setback = nil
-	}
 	r.latest = r.newRound()
-	if r.setback != nil {
-		r.latest.scout(r.setback)
-	}
 	r.latest.goOn(nil)
 }
