@@ -30,7 +30,7 @@ type Listing struct {
 
 // callPanel is callRoll for a light client. That has to wait until its lookup is settled, since it needs the listers.
 func (l *Lookup) callPanel() {
-	if l.stage == uncalled {
+	if l.Panel != nil && l.stage == uncalled {
 		l.stage = calling
 		l.leaveRoll = l.call(rollcall.Call{Bar: rollcall.ToDeny, Witnesses: true}, l.called)
 	}
