@@ -199,8 +199,8 @@ func (g *Reading) spotCheck() bool {
 		}
 	}
 	g.checking, g.leaveRoll = ep.Fanout(g.job, review), func() {}
-	if roll := g.Finder.Roll; roll == nil {
-		awaitsRoll = false
+	if roll := g.Finder.Roll; roll == nil || (roll.Large() && roll.SeemsWhole(1)) {
+		awaitsRoll = false // A reading in full would be spared it too.
 	} else if awaitsRoll {
 		call := rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Witnesses: true, Since: g.began}
 		g.leaveRoll = roll.Call(call, func(passed bool) {
