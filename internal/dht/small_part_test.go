@@ -87,3 +87,20 @@ func TestAnAddressSettlesWithoutARollCallOnAnOrdinaryDayAndWithOneWhileHalfAreOf
 	w.run(2 * time.Minute)
 	find()
 }
+
+func TestAWithdrawalIsNotCalledSavedOnTheSmallerSideOfAPartition(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 20)
+	small, owner := slices.Clone(w.nodes[:9]), w.nodes[1]
+	offer := owner.save(renewed(0))
+	w.cut(func(a, b *node) bool { return slices.Contains(small, a) != slices.Contains(small, b) })
+	w.run(time.Minute)
+	if err := owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Withdraw: true})).Err; !errors.Is(err, ErrFewHolders) {
+		t.Errorf("the withdrawal gave %v", err)
+	}
+	w.run(time.Minute)
+	w.nodes[10].expect(content(0), offer)
+	w.tap = nil
+	w.run(5 * time.Minute)
+	w.nodes[10].expect(content(0))
+}

@@ -200,7 +200,7 @@ func (c *consignment) callRoll() {
 	// It has asked no fair sample itself, so the polls decide whether renewals need the call.
 	needed, glance := false, 1.0
 	for i, item := range c.items {
-		if w := c.write(i); !w.Withdrawal && w.Verdict() == nil {
+		if w := c.write(i); w.Verdict() == nil {
 			needed = true
 			if !item.Prolongs() {
 				glance = 0

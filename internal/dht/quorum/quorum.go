@@ -101,7 +101,8 @@ type Write struct {
 	MayBeSlow, SeemsSlow bool
 	// MayAllBeSybils says that so many members are silent that Sybils could be as many as the signers.
 	MayAllBeSybils bool
-	// Outnumbered says that they may be the larger side of a partition, whose readers would deny the record.
+	// Outnumbered says that they may be the larger side of a partition, whose readers would deny the record, or
+	// settle on the version before.
 	Outnumbered bool
 	// Unvouched is as in a view.View.
 	Unvouched bool
@@ -141,7 +142,7 @@ func (w *Write) Verdict() error {
 // objection returns why a quorum of the closest is not enough, if there is a reason.
 func (w *Write) objection() error {
 	switch {
-	case w.MayAllLie(), w.Outnumbered && !w.Withdrawal: // Nobody can deny a withdrawal.
+	case w.MayAllLie(), w.Outnumbered:
 		return w.shortOfHolders(ErrMayAllLie)
 	case w.Withheld:
 		return ErrWithheld
