@@ -31,7 +31,7 @@ var (
 	// ErrNotSaved means that too few peers signed. The record may yet be seen.
 	ErrNotSaved = dht.ErrNotSaved
 	// ErrFewHolders comes with ErrNotSaved if the network has fewer than 8 members that strangers can reach,
-	// or so many are silent that those who signed may all be fakes.
+	// or so many are silent that those who signed may all be fakes, or be the smaller side of a partition.
 	// Lookups return the record all the same, and the node saves it once there are enough, if it is still live.
 	ErrFewHolders = dht.ErrFewHolders
 	// ErrObstructed comes with both of those if fake peers crowd around the key and will not sign. The record is

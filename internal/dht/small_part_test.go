@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/lookup"
+	"github.com/lanternway/lanternway/internal/dht/quorum"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -95,7 +96,7 @@ func TestAWithdrawalIsNotCalledSavedOnTheSmallerSideOfAPartition(t *testing.T) {
 	offer := owner.save(renewed(0))
 	w.cut(func(a, b *node) bool { return slices.Contains(small, a) != slices.Contains(small, b) })
 	w.run(time.Minute)
-	if err := owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Withdraw: true})).Err; !errors.Is(err, ErrFewHolders) {
+	if err := owner.await(owner.Publish(owner.clock(), Intent{Key: content(0), Withdraw: true})).Err; !errors.Is(err, quorum.ErrOutnumbered) {
 		t.Errorf("the withdrawal gave %v", err)
 	}
 	w.run(time.Minute)

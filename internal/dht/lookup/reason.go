@@ -31,7 +31,7 @@ var reasons = [...]struct{ name, sentence string }{
 		"This machine's clock disagrees with its peers', so it cannot tell which records are live."},
 	Overloaded: {"overloaded", "Peers answer too late or are too busy, or this machine's link is full."},
 	NetworkSplit: {"network_split",
-		"Many members are silent. If the network is split, those beyond the split may have other records."},
+		"Too few of all members answer. If the network is split, the rest may have other or newer records."},
 	HoldersSilent: {"holders_silent",
 		"Too few of the peers that hold this key have answered, and the others may have newer records."},
 	HoldersCatchingUp: {"holders_catching_up",

@@ -442,7 +442,7 @@ func (p *Publisher) published(e *entry, outcome Outcome, made bool) {
 	// No event tells when a crowd has gone, or a bridge has room.
 	retried := errors.Is(e.err, ErrObstructed) || errors.Is(e.err, quorum.ErrUnbridged)
 	p.short = p.short || (few && !retried)
-	if errors.Is(e.err, quorum.ErrMayAllLie) {
+	if quorum.IsForSilence(e.err) {
 		p.doubtedSigners = p.env.Now()
 	}
 	if made && !e.Version.IsZero() && e.Version.Withdrawn() {

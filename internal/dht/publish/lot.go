@@ -162,7 +162,7 @@ func (a *attempt) IsNew() bool { return a.kind() == first }
 // Consigned takes the end of the attempt's consignment. An offer of its own can deal with more than a lot can.
 func (a *attempt) Consigned(t *consign.Tally, w *quorum.Write) {
 	err := w.Verdict()
-	findable := errors.Is(err, ErrFewHolders) && !errors.Is(err, quorum.ErrMayAllLie)
+	findable := errors.Is(err, ErrFewHolders) && !quorum.IsForSilence(err)
 	switch {
 	case a.job.Over:
 	case a.refuted:

@@ -143,7 +143,7 @@ type Publisher struct {
 	resumedTo, resumeAgainTo keyspace.Point
 	// short says that some record waits for the network to have more members.
 	short bool
-	// doubtedSigners is when one was last left so because its signers might all be Sybils.
+	// doubtedSigners is when one was last left so because so many members were silent.
 	doubtedSigners time.Time
 	// unanswered says that most peers were silent at the last Review.
 	unanswered bool

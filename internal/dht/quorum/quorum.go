@@ -39,8 +39,10 @@ var (
 	// ErrFewAnswer is ErrFewHolders for a peer that hears so few of the members that the fault may be its own.
 	ErrFewAnswer    = errors.New("most members are silent")
 	errHomeNotReady = errors.New("most of the closest peers are busy or catching up")
-	ErrMayAllLie    = errors.New("so many members are silent that those who signed may all be fakes, or be cut off from the rest")
-	ErrUnbridged    = errors.New("most members have only the IP version that this node lacks, and no member with both " +
+	ErrMayAllLie    = errors.New("so many members are silent that those who signed may all be fakes")
+	// ErrOutnumbered is that of a failed roll call.
+	ErrOutnumbered = errors.New("enough peers signed, but too few of all members answer, so this node may be cut off from the rest")
+	ErrUnbridged   = errors.New("most members have only the IP version that this node lacks, and no member with both " +
 		"has passed it on to them")
 	errFewSigned = fmt.Errorf("fewer than %d of the closest %d peers signed", record.Quorum, keyspace.K)
 	// ErrNoRoom ends a sentence about so many full members that the rest are no quorum.
@@ -142,8 +144,10 @@ func (w *Write) Verdict() error {
 // objection returns why a quorum of the closest is not enough, if there is a reason.
 func (w *Write) objection() error {
 	switch {
-	case w.MayAllLie(), w.Outnumbered:
+	case w.MayAllLie():
 		return w.shortOfHolders(ErrMayAllLie)
+	case w.Outnumbered:
+		return w.shortOfHolders(ErrOutnumbered)
 	case w.Withheld:
 		return ErrWithheld
 	case w.Unvouched:
@@ -152,6 +156,11 @@ func (w *Write) objection() error {
 		return w.shortOfHolders(ErrUnbridged)
 	}
 	return nil
+}
+
+// IsForSilence reports whether err says that a quorum has signed, and that too many other members are silent.
+func IsForSilence(err error) bool {
+	return errors.Is(err, ErrMayAllLie) || errors.Is(err, ErrOutnumbered)
 }
 
 func (w *Write) shortOfHolders(why error) error {

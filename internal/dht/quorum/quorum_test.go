@@ -51,6 +51,7 @@ func TestTheVerdictOnAWrite(t *testing.T) {
 		"its lookup has given up":     {home, func(w *Write) { w.Unsettled = true }, ErrUnsettled, false},
 		"the signers may be Sybils":   {home, func(w *Write) { w.MayAllBeSybils = true }, ErrMayAllLie, true},
 		"the owner is one of those":   {"m" + home, func(w *Write) { w.MayAllBeSybils = true }, nil, false},
+		"the roll call has failed":    {home, func(w *Write) { w.Outnumbered = true }, ErrOutnumbered, true},
 		"the owner is too far":        {home + "m", func(w *Write) { w.MayAllBeSybils = true }, ErrMayAllLie, true},
 		"no signer hands it out":      {home, func(w *Write) { w.Withheld = true }, ErrWithheld, false},
 		"the owner may be misled":     {home, func(w *Write) { w.Unvouched = true }, ErrUnintroduced, false},

@@ -78,7 +78,7 @@ var kinds = []struct {
 	{lanternway.ErrNoPeers, http.StatusServiceUnavailable, "no-peers",
 		`check the link or the bootstrap peers, and that UDP can leave this machine; a node's status may say more`},
 	{lanternway.ErrFewHolders, http.StatusServiceUnavailable, "not-saved",
-		"wait for more peers to join; the node saves it by itself once there are enough, unless told not to renew it"},
+		"wait for more members to join or come back; the node saves it by itself once there are enough, unless told not to renew it"},
 	{lanternway.ErrObstructed, http.StatusServiceUnavailable, "not-saved",
 		"the record can be found; the node keeps trying to save it, unless told not to renew it"},
 	{lanternway.ErrAlone, http.StatusServiceUnavailable, "no-peers",
