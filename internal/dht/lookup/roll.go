@@ -54,9 +54,9 @@ func (e *evidence) mayBeSplit() bool {
 // awaitsRoll reports whether a settled reader has yet to hear how the roll call has gone. A page with records waits
 // neither for a newcomer's list nor for a slow call, and is then returned with a cursor.
 func (e *evidence) awaitsRoll() bool {
+	open := e.roll.stage <= calling
 	prompt := e.roll.ready && e.age() < rpc.ReplyWait
-	forPage := e.whole && prompt && !e.roll.glanced
-	return e.roll.stage <= calling && (e.empty || forPage)
+	return open && (e.empty || (e.whole && prompt && !e.roll.glanced))
 }
 
 // SkippedRoll reports whether l was judged as the lookup of a key with records, and a denial would have taken more.

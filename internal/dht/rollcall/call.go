@@ -90,6 +90,8 @@ func (r *Roll) ask() {
 		r.latest.goOn(served)
 	case r.held() > 0:
 		r.env.Reset(&r.wake, min(r.held(), r.ep.Gauge.Patience()))
+	case len(r.callers) > 0 && r.ep.RollWait() > 0:
+		r.env.Reset(&r.wake, r.ep.RollWait())
 	case len(r.callers) > 0:
 		r.begin()
 	}
