@@ -70,8 +70,10 @@ func TestAnUnconfirmedRecordIsLostUnlessMostOfItsHomeWasAway(t *testing.T) {
 			s.restarts(95, history.SameDisk, peers(9, 14)...)
 			s.change(history.Stopped, 90, peers(50, 57)...)
 		}},
-		"they were elsewhere":   {1, 100, func(s *story) { s.restarts(90, history.SameDisk, peers(25, 69)...) }},
-		"a last signer is left": {1, 100, func(s *story) { s.change(history.Stopped, 90, peers(2, 24)...) }},
+		"they were elsewhere":         {1, 100, func(s *story) { s.restarts(90, history.SameDisk, peers(25, 69)...) }},
+		"two thirds of all have left": {0, later, func(s *story) { s.change(history.Stopped, 90, peers(2, 67)...) }},
+		"half of all have left":       {1, later, func(s *story) { s.change(history.Stopped, 90, peers(2, 50)...) }},
+		"a last signer is left":       {1, 100, func(s *story) { s.change(history.Stopped, 90, peers(2, 24)...) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -45,4 +46,14 @@ func TestACachedPageIsWholeOnlyIfItsReaderPassesARollCall(t *testing.T) {
 	if a := s.readFromCaches(reader); a.Err == nil && a.Next.After == 0 {
 		t.Error("with most members silent, the page is whole")
 	}
+}
+
+func TestACachedPageThatLacksANewOwnerIsNotWhole(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.provide(1)
+	s.warm()
+	s.provide(1)
+	a := s.readFromCaches(s.peers[size-1])
+	knownbug.Shows(t, "cached-whole", len(a.Records) == 1 && a.Next.After == 0, "the page lacks an owner, and has no cursor")
 }

@@ -11,7 +11,7 @@ import (
 func ToSettle(n float64) float64 { return min(threat.MostSybils*n+hair, ToDeny(n)) }
 
 // Number returns the roll, which is never less than the list.
-func (r *Roll) Number() float64 { return max(r.remembered(), r.seen, r.members.Size()) }
+func (r *Roll) Number() float64 { return max(r.size(), r.members.Size()) }
 
 // SampleClears reports whether over bar members answer, to judge by a fair sample of a list of the given size.
 func SampleClears(heard, asked, size, bar float64) bool {
