@@ -43,6 +43,10 @@ func TestACachedPageIsWholeOnlyIfItsReaderPassesARollCall(t *testing.T) {
 			p.Serve = rpctest.Silent
 		}
 	}
+	// In so large a network a page with records takes a roll call only on a hint, and all these caches answer.
+	for i := range rpc.History {
+		reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%5 == 0)
+	}
 	if a := s.readFromCaches(reader); a.Err == nil && a.Next.After == 0 {
 		t.Error("with most members silent, the page is whole")
 	}
