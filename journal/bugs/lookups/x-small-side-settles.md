@@ -1,0 +1,12 @@
+# A reader on a small side returns a withdrawn record as settled
+
+**Found by** a model that tested the core, with a node that was cut off with 4 of 12 members.
+
+**How it showed.** The other eight saved a withdrawal, and the four went on giving the offer as settled until the partition healed.
+
+**Cause.** A record needed no roll call, since one survivor had to be enough. The four look like the last survivors.
+
+**Fix.** A reader must hear over a third of the roll to settle a record. Otherwise it finds the record as before, and hands it over as unconfirmed, with the reason `network_split`.
+[settled.md](../../settled.md#a-small-side-settles-nothing) has the bar's reasons, the cost, and what no bar can cure.
+
+**Test.** `TestAReaderThatIsCutOffWithFourOfTwelveDoesNotSettleAWithdrawnRecord`, for a member and a light client, before and after the far side has lapsed.
