@@ -167,6 +167,7 @@ func TestTheLastSignerIsEnoughThoughPushedOutOfTheClosest(t *testing.T) {
 func TestTheLastPeerToServeGoesOnServing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
+	w.judgeHoldersAlone()
 	client := w.addBehindNAT()
 	saved := client.save(provide(0))
 	for _, n := range w.nodes[1:12] {

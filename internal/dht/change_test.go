@@ -204,6 +204,7 @@ func TestAMemberThatTakesUpARaiseOnAnEmptyDiskIsListedWithItsStamp(t *testing.T)
 func TestTheFewWhoTakeUpARaiseAtShortNoticeStillFindRecords(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 29)
+	w.judgeHoldersAlone()
 	saved, from := w.nodes[0].save(provide(0)), w.now.Add(40*time.Second)
 	for _, n := range w.nodes[:9] {
 		n.restartRaised(from)

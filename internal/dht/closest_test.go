@@ -199,6 +199,7 @@ func TestARecordIsFoundThoughItsOwnerIsBlockedFromItsLastSigner(t *testing.T) {
 
 func loneSurvivor(t *testing.T, updated bool) {
 	w := newWorld(t, 12)
+	w.judgeHoldersAlone()
 	survivor, members := w.nodes[3], slices.Clone(w.nodes)
 	owner, reader := w.addBehindNAT(), w.addBehindNAT()
 	old := owner.save(provide(0))

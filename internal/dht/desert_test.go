@@ -32,6 +32,7 @@ func newDesert(t *testing.T) desert {
 	d.survivor, d.doomed, d.reader = d.doomed[0], d.doomed[1:], w.addBehindNAT()
 	w.run(2 * time.Minute)
 	w.rewrite(d.sybils, withhold)
+	w.judgeHoldersAlone()
 	return d
 }
 

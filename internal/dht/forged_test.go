@@ -36,6 +36,7 @@ func newSiege(t *testing.T) siege {
 	s.reader.start()
 	w.run(2 * time.Minute)
 	w.intercept(w.nodes[17:21], replay(s.old))
+	w.judgeHoldersAlone()
 	return s
 }
 

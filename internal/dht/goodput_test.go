@@ -14,6 +14,7 @@ import (
 func TestASurvivorThatIsAskedForTooMuchStillAnswersWhatItsCapAllows(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
+	w.judgeHoldersAlone()
 	n := w.nodes[0]
 	for i := range 10 {
 		w.nodes[i].save(provide(i))

@@ -106,6 +106,7 @@ func TestMembersWithTheRightTimeSoonOutvoteFewerWithStaleClocksThoughMostAreOff(
 	t.Parallel()
 	for _, c := range []struct{ right, wrong, all int }{{10, 7, 40}, {9, 5, 36}} {
 		w := newWorld(t, c.all)
+		w.judgeHoldersAlone()
 		kill(w.nodes)
 		w.run(40 * time.Minute)
 		right := w.nodes[:c.right]

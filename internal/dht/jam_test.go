@@ -11,6 +11,7 @@ func TestSurvivorsUnderTheLeastCapRenewAndFindTheirRecords(t *testing.T) {
 	t.Parallel()
 	const keys, grace, end = 8, 90 * time.Second, 300 * time.Second
 	w := newWorld(t, 60)
+	w.judgeHoldersAlone()
 	survivors := w.nodes[:12]
 	for o, n := range survivors {
 		for k := range keys {

@@ -316,7 +316,7 @@ func TestAProgramOnAnOldDiskDoesNotUndoWhatTheUserHasSaidSince(t *testing.T) {
 				backup := s.owner.backup()
 				s.cut(func(a, b *node) bool { return apart && sideOf(a, true) != sideOf(b, true) })
 				if apart {
-					s.owner.sayOutnumbered(c.since)
+					s.owner.leaveFindable(c.since)
 				} else {
 					s.owner.save(c.since)
 				}

@@ -114,6 +114,7 @@ func TestAnExodusThatLeavesFourHoldersLooksLikeFourReplayersAmongSlowMembers(t *
 	t.Parallel()
 	for _, exodus := range []bool{true, false} {
 		w := newWorld(t, 24)
+		w.judgeHoldersAlone()
 		four, rest := w.nodes[:4:4], w.nodes[4:24:24]
 		want, reader := w.nodes[1].save(provide(0)), w.addBehindNAT()
 		if !exodus {

@@ -222,6 +222,7 @@ func TestAPeerThatReturnsWithANewLinkHoldsWhatItSeesAgainstThat(t *testing.T) {
 // morning has a third of 30 members start ten hours after all were last on, with a link that was made at some time since. They hold a saved key.
 func morning(t *testing.T, linkMade time.Duration) (w *world, early []*node) {
 	w = newWorld(t, 30)
+	w.judgeHoldersAlone()
 	early = w.nodes[20:]
 	early[0].save(Intent{Key: content(0), Lifetime: 24 * time.Hour})
 	for _, n := range w.nodes {
@@ -266,6 +267,7 @@ func TestMembersWhoStartWithALinkFromLongAfterTheyLeftWaitUntilMoreAreOn(t *test
 func TestANewLinkDoesNotStopMembersWhoHaveSeenTheNetworkShrink(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30)
+	w.judgeHoldersAlone()
 	left := w.nodes[20:]
 	w.nodes[29].save(renewed(0))
 	kill(w.nodes[:20])

@@ -77,7 +77,7 @@ func outlivesALowWithdrawal(t *testing.T, ownerLeaves bool) bool {
 	owner.offset, owner.saved = 0, map[Entry]string{}
 	owner.startWith(reader.contact)
 	w.run(40 * time.Second)
-	owner.save(withdrawal(0))
+	owner.leaveFindable(withdrawal(0))
 	if ownerLeaves {
 		owner.stop()
 	}
@@ -110,6 +110,7 @@ func TestAWithdrawalAfterAFastClockStandsThoughItsOwnerHasGone(t *testing.T) {
 func TestAnOwnerThatStartsWhileTheHoldersAreAwayRenewsItsOffer(t *testing.T) {
 	t.Parallel()
 	owner, reader := restoredInAnOutage(t, false, 61*time.Minute)
+	reader.w.judgeHoldersAlone()
 	reader.expect(content(0), owner.publisher.Latest(content(0)))
 }
 
@@ -162,7 +163,7 @@ func backOnTheOtherSide(t *testing.T, ran time.Duration, then Intent, fromBackup
 	owner.offset, owner.saved = 0, disk
 	owner.start()
 	w.run(20 * time.Second)
-	owner.sayOutnumbered(then)
+	owner.leaveFindable(then)
 	return owner
 }
 
@@ -223,7 +224,7 @@ func TestAWordThatWasNumberedTooLowIsSignedAgainOnceTheHoldersAreBack(t *testing
 			n.server.Hold(&wire.Store{Record: forgotten}, w.pointOf(content(0)), wire.Contact{})
 		}
 		w.run(time.Minute)
-		if owner.sayOutnumbered(last).Supersedes(forgotten) {
+		if owner.leaveFindable(last).Supersedes(forgotten) {
 			t.Fatal("it has heard of the earlier offer")
 		}
 		if w.healFor(time.Minute); last.Withdraw {
@@ -241,7 +242,7 @@ func TestAListThatIsGivenAgainOutranksAWithdrawalWhoseHoldersAreNoLongerListed(t
 	owner.save(renewed(0))
 	backup := owner.backup()
 	w.cut(func(a, b *node) bool { return slices.Contains(night, a) != slices.Contains(night, b) })
-	owner.sayOutnumbered(withdrawal(0))
+	owner.leaveFindable(withdrawal(0))
 	owner.kill()
 	w.run(time.Hour)
 	w.cut(func(a, b *node) bool { return slices.Contains(day, a) != slices.Contains(day, b) })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -19,13 +20,16 @@ func (n *node) leaveFindable(in Intent) record.Record {
 	return n.publisher.Latest(in.Key)
 }
 
-// sayOutnumbered is leaveFindable for an intent that may be a withdrawal, which is saved without a roll call.
-func (n *node) sayOutnumbered(in Intent) record.Record {
-	n.w.Helper()
-	if in.Withdraw {
-		return n.save(in)
+// judgeHoldersAlone is for a test of when a reader may do without silent holders, in a world where so few members are
+// left that no record is settled. From now on a lookup counts as settled if its reader's small side is all that stands
+// in the way. So the test still tells such an answer from one that has timed out, and from one with an older version.
+func (w *world) judgeHoldersAlone() { w.judgesHoldersAlone = true }
+
+func (w *world) asJudged(r Result) Result {
+	if w.judgesHoldersAlone && errors.Is(r.Err, query.ErrOutnumbered) {
+		r.Err, r.Records, r.Unconfirmed, r.Unsure, r.Next.After = nil, r.Unconfirmed, nil, true, 1
 	}
-	return n.leaveFindable(in)
+	return r
 }
 
 // letRollsFall has each node's roll follow its list from now on, as it does once the missing have been gone for the

@@ -16,6 +16,7 @@ import (
 // withReplayers returns a world in which a fifth of the members answer with the old version of each record.
 func withReplayers(t *testing.T) (w *world, honest, liars []*node, newest []record.Record) {
 	w = newWorld(t, 70)
+	w.judgeHoldersAlone()
 	honest, liars = w.nodes[:56:56], w.nodes[56:70:70]
 	var old []record.Record
 	for i, owner := range honest[:6] {

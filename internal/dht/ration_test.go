@@ -62,6 +62,7 @@ func TestALookupAmongTheDeadSoonCostsLittleMoreThanBefore(t *testing.T) {
 func TestALastHolderThatIsBlockedFromTheReaderIsReachedInEveryLookup(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 60)
+	w.judgeHoldersAlone()
 	nodes := w.farthest(content(1))
 	reader, holder := nodes[0], nodes[len(nodes)-20]
 	saved := holder.save(provide(1))

@@ -13,6 +13,7 @@ import (
 func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyAreForgotten(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 126)
+	w.judgeHoldersAlone()
 	w.run(time.Minute)
 	left := w.nodes[:21]
 	var key int
@@ -70,6 +71,7 @@ func TestAMemberWhoseLinkIsDownSettlesNothing(t *testing.T) {
 func TestTheLastMemberTimesOutUntilSomePeerShowsThatItsLinkWorks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
+	w.judgeHoldersAlone()
 	last, saved := w.nodes[0], w.nodes[1].save(provide(0))
 	kill(w.nodes[1:])
 	w.run(5 * time.Minute)
@@ -102,6 +104,7 @@ func TestAMemberThatIsCalledIsHeardOnlyIfItsDatagramsGetOut(t *testing.T) {
 func TestTheLastMemberThatAClientStillReachesGoesOnServing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
+	w.judgeHoldersAlone()
 	saved, last, client := w.nodes[1].save(renewed(0)), w.nodes[0], w.addBehindNAT()
 	w.run(time.Minute)
 	kill(w.nodes[1:10])

@@ -3,6 +3,7 @@
 package dht
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,8 @@ func (w *world) heardBy(reader *node) *[]string {
 	return heard
 }
 
-// Two thirds of the members are cut off and withdraw a record, or they have died. Its last holders must then be enough.
+// Two thirds of the members are cut off and withdraw a record, or they have died. Its last holders must then show it,
+// and cannot call it settled.
 func TestAWithdrawalBeyondAPartitionLooksLikeARecordThatHasOutlivedMostHolders(t *testing.T) {
 	t.Parallel()
 	play := func(parted bool) []string {
@@ -44,7 +46,7 @@ func TestAWithdrawalBeyondAPartitionLooksLikeARecordThatHasOutlivedMostHolders(t
 		}
 		w.run(2 * time.Minute)
 		r := reader.await(reader.Find(reader.clock(), Search{Keys: []record.Key{content(0)}, Limit: 20}))
-		if r.Err != nil || !slices.Equal(r.Records, []record.Record{old}) || r.Reason != lookup.NetworkSplit {
+		if !errors.Is(r.Err, ErrTimedOut) || !slices.Equal(r.Unconfirmed, []record.Record{old}) || r.Reason != lookup.NetworkSplit {
 			t.Errorf("with parted %t, there are %d records, %v and the reason %v", parted, len(r.Records), r.Err, r.Reason)
 		}
 		until := slices.Clone(*heard)

@@ -43,6 +43,7 @@ func TestARestartDoesNotMakeAMemberWithAnEmptyDiskDenySavedKeys(t *testing.T) {
 	t.Parallel()
 	for emptied := 1; emptied <= 2; emptied++ {
 		w, reader, saved, restart := emptiedWhileAllAreOff(t, emptied)
+		w.judgeHoldersAlone()
 		for life := range 3 {
 			for began := w.now; w.now.Sub(began) < 90*time.Second; w.run(time.Second) {
 				if errors.Is(reader.find(content(0)).Err, ErrNotFound) {

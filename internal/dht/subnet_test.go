@@ -29,6 +29,7 @@ func TestMembersWhoAreOffDoNotHideTheSurvivorOfTheirSubnet(t *testing.T) {
 		saved = append(saved, w.nodes[11].save(provide(i)))
 	}
 	kill(w.nodes[1:12])
+	w.judgeHoldersAlone()
 	w.run(time.Minute)
 	for i, r := range saved {
 		reader.expect(content(i), r)

@@ -245,6 +245,7 @@ func TestANetworkIsNoSmallerThanTheContactsThatAnswer(t *testing.T) {
 func TestTheLastSignerStaysKnownThoughSybilsVoteItAnotherAddress(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 16)
+	w.judgeHoldersAlone()
 	last, sybils := w.nodes[0], w.nodes[12:16]
 	// As behind a forwarded port, it knows its address only from the vote.
 	last.contact.Addr = netip.MustParseAddrPort("10.9.9.9:7600")

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // A Reason is why a query could not be settled, or why its page may lack records.
 type Reason = lookup.Reason
 
+// ErrOutnumbered is the time-out of a query that its holders have settled, for a peer that hears few of all members.
+var ErrOutnumbered = fmt.Errorf("%w: too few of all members answer, and the rest may have newer records", ErrTimedOut)
+
 // markTime is the end of a reading's time, which it leaves for writing the marks of its unconfirmed records.
 const markTime = 250 * time.Millisecond
 
@@ -26,7 +30,7 @@ func (g *Reading) GiveUp() {
 }
 
 // timeOut ends a reading that could not settle.
-func (g *Reading) timeOut() { g.timeOutFor(g.whyUnsettled()) }
+func (g *Reading) timeOut() { g.timeOutWith(Answer{Err: ErrTimedOut, Reason: g.whyUnsettled()}) }
 
 // isOutnumbered reports whether none of g's lookups has heard enough of the network. A spot check rests on an earlier one.
 func (g *Reading) isOutnumbered() bool {
@@ -34,8 +38,7 @@ func (g *Reading) isOutnumbered() bool {
 	return len(g.lookups) > 0 && !slices.ContainsFunc(g.lookups, heardMany)
 }
 
-func (g *Reading) timeOutFor(reason Reason) {
-	failed := Answer{Err: ErrTimedOut, Reason: reason}
+func (g *Reading) timeOutWith(failed Answer) {
 	if g.tally.fill {
 		g.finish(failed)
 		return
