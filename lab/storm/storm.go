@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/lab/history"
 	"github.com/lanternway/lanternway/lab/plan"
 	"github.com/lanternway/lanternway/lab/scenario"
@@ -107,7 +108,7 @@ func (w *Watch) Note(line history.Line) {
 	case line.Change != nil && line.Change.Kind == history.Stopped:
 		w.up--
 	case line.Lookup != nil && !line.Lookup.FollowUp:
-		s.addCall(line.Lookup.Call, perLookup)
+		s.addLookup(line.Lookup)
 	case line.Publish != nil && !line.Publish.Settled:
 		s.addCall(line.Publish.Call, perPublish)
 	case line.Traffic != nil:
@@ -119,6 +120,16 @@ func (w *Watch) Note(line history.Line) {
 			sent[purpose] += cost.Packets
 		}
 	}
+}
+
+// addLookup takes a lookup for answered if it has found records, and only its reader's small side keeps them from being
+// settled. Once most members are gone every lookup ends so, however light the load.
+func (s *stretch) addLookup(l *history.Lookup) {
+	c := l.Call
+	if len(l.Unconfirmed) > 0 && l.Reason == lookup.NetworkSplit.String() {
+		c.Outcome = history.OK
+	}
+	s.addCall(c, perLookup)
 }
 
 func (s *stretch) addCall(c history.Call, price float64) {

@@ -13,6 +13,8 @@ import (
 type weather struct {
 	lookups, timeOuts, followUps, joins int
 	honest, attackers                   int64
+	// timeOut is what the time-outs come with.
+	timeOut history.Lookup
 }
 
 // calm is the calm rate of those peers with 40 lookups in each ten seconds.
@@ -38,7 +40,8 @@ func watch(t *testing.T, text string, at func(time.Duration) weather) *history.S
 	for now := Every; now <= p.Until; now += Every {
 		x := at(now)
 		repeat(x.lookups-x.timeOuts, history.Line{Lookup: &history.Lookup{Call: history.Call{Outcome: history.OK}}})
-		repeat(x.timeOuts, history.Line{Lookup: &history.Lookup{Call: history.Call{Outcome: history.TimedOut}}})
+		x.timeOut.Outcome = history.TimedOut
+		repeat(x.timeOuts, history.Line{Lookup: &x.timeOut})
 		repeat(x.followUps, history.Line{Lookup: &history.Lookup{Call: history.Call{Outcome: history.TimedOut}, FollowUp: true}})
 		repeat(x.joins, history.Line{Change: &history.Change{Kind: history.Started}})
 		for senders, n := range map[history.Senders]int64{history.Servers: x.honest, history.Attackers: x.attackers} {
@@ -54,6 +57,11 @@ func watch(t *testing.T, text string, at func(time.Duration) weather) *history.S
 func TestWhatIsAStorm(t *testing.T) {
 	const never = 0
 	collapse := weather{lookups: 40, timeOuts: 21, honest: 4 * calm}
+	ending := func(reason string, unconfirmed int) weather {
+		w := collapse
+		w.timeOut = history.Lookup{Reason: reason, Unconfirmed: make([]history.Record, unconfirmed)}
+		return w
+	}
 	for name, c := range map[string]struct {
 		scenario string
 		weather
@@ -64,6 +72,9 @@ func TestWhatIsAStorm(t *testing.T) {
 		"heavy traffic while most calls fail":      {weather: collapse, stops: time.Minute},
 		"follow-ups do not raise the calm rate":    {weather: weather{lookups: 40, timeOuts: 21, followUps: 400, honest: 4 * calm}, stops: time.Minute},
 		"heavy traffic while calls succeed":        {weather: weather{lookups: 40, followUps: 400, honest: 20 * calm}},
+		"a small side finds its records":           {weather: ending("network_split", 1)},
+		"a small side finds none":                  {weather: ending("network_split", 0), stops: time.Minute},
+		"records are unconfirmed for the load":     {weather: ending("overloaded", 1), stops: time.Minute},
 		"calls fail quietly":                       {weather: weather{lookups: 40, timeOuts: 40, honest: 2 * calm}},
 		"too few calls to tell":                    {weather: weather{lookups: 10, timeOuts: 10, honest: 4 * calm}},
 		"a collapse that ends with its cause":      {scenario: "event = [{do = 'partition', lasts = '3m'}]", weather: collapse, until: 4 * time.Minute},
