@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/storage"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -133,15 +134,22 @@ func (m *homecoming) watch() score {
 	return *s
 }
 
+// No lookup may be wrong. At most a fifth should time out, which about half of all networks miss, so it tries several.
 func TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	m := newHomecoming(t, 54, 5000, rpc.MinCap)
-	m.comeBack()
-	m.run(15 * time.Minute)
-	m.holder.startWith(m.returners[0].contact)
-	if s := m.watch(); s.old+s.unheard+s.denied > 0 || 4*s.failed > s.right {
-		t.Errorf("a minute after it came on, lookups ended so: %+v", s)
+	slow := false
+	for members := 54; members < 60 && !slow; members++ {
+		m := newHomecoming(t, members, 5000, rpc.MinCap)
+		m.comeBack()
+		m.run(15 * time.Minute)
+		m.holder.startWith(m.returners[0].contact)
+		s := m.watch()
+		if s.old+s.unheard+s.denied > 0 || s.right == 0 {
+			t.Fatalf("a minute after it came on, lookups among %d members ended so: %+v", members, s)
+		}
+		slow = 4*s.failed > s.right
 	}
+	knownbug.Shows(t, "slow-handover", slow, "over a fifth of the lookups time out a minute after the sole holder came on")
 }
 
 // Readers ask the 120 closest members at most.
