@@ -101,8 +101,8 @@ func (k *Checker) Assume(offsets []time.Duration) {
 // AssumeAgreed takes enough earlier polls to have shown our time. It is for simulations.
 func (k *Checker) AssumeAgreed() { k.Assume(make([]time.Duration, enoughAgreeing)) }
 
-// Unanswered takes a member that has let a poll go unanswered.
-func (k *Checker) Unanswered(member keyspace.Point) {
+// Asked takes a member that has been polled. It counts as silent until it answers, since liars answer first.
+func (k *Checker) Asked(member keyspace.Point) {
 	k.check.read(reading{member, unread, k.drawsFairly()})
 }
 
@@ -110,7 +110,8 @@ func (k *Checker) Unanswered(member keyspace.Point) {
 // whoever has answered it first, and liars are never late.
 func (k *Checker) drawsFairly() bool {
 	v := k.book.View()
-	return k.SignsNothing || (v.Lists != view.Missing && v.Trust < view.Short)
+	sound := v.Trust == view.Verified || (v.Trust == view.Likely && k.book.ListsMost())
+	return k.SignsNothing || (v.Lists != view.Missing && sound)
 }
 
 // appendOffsets appends those of the members who have answered to an empty slice, the lowest first.
@@ -157,7 +158,7 @@ func (k *Checker) correctClock() {
 	if !hasList {
 		others = max(others, len(k.book.Seeds(enoughAgreeing)))
 	}
-	asked = max(asked, min(others, enoughAgreeing))
+	asked = max(asked, min(others, clockVotes))
 	needed := max(len(offsets)/2+1, int(math.Ceil(threat.Plenty*float64(asked))))
 	if needed <= len(offsets) {
 		k.env.SetClockAhead(min(offsets[needed-1], 0) + max(offsets[len(offsets)-needed], 0))

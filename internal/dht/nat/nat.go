@@ -305,9 +305,6 @@ func (m *Monitor) poll(f *family, sampled bool) {
 		if silent && m.families[f.ip.Other()].answered.After(sent) && !f.answered.After(sent) {
 			m.unanswered(f, voter)
 		}
-		if silent {
-			m.Clocks.Unanswered(voter.Position)
-		}
 		if silent && sampled {
 			s := sample()
 			m.ep.Gauge.Overdue(s, voter.Key)
@@ -319,6 +316,7 @@ func (m *Monitor) poll(f *family, sampled bool) {
 			m.followSilence(f)
 		}
 	})
+	m.Clocks.Asked(voter.Position)
 	m.ep.Poll(voter, lateWait, func(reply *wire.Packet) {
 		if silent = reply == nil; silent {
 			return
