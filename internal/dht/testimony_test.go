@@ -183,6 +183,7 @@ func TestHalfOfAClubDeniesNothingThatTheOtherHalfHasSavedWithNewcomers(t *testin
 	host := w.nodes[9]
 	c := club{w, w.nodes[6:12:12], w.nodes[:6:6]}
 	earlier := c.addBehindNAT().save(lasting(2, 1))
+	w.letRollsFall()
 	c.switchTo(c.evening, 2*time.Hour)
 	for range 3 {
 		w.add().startWith(host.contact)
