@@ -8,6 +8,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
+	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
 
 // These tests are about the promise that a roll call is not passed by the wrong members.
@@ -137,5 +140,69 @@ func TestAClubThatIsTooSmallToSaveStillSaysNotFoundAfterOneHasLeft(t *testing.T)
 		w.run(45 * time.Minute)
 		w.nodes[1].expect(content(0))
 		w.addBehindNAT().expect(content(0))
+	}
+}
+
+// The lists fill again over some seconds, so a call can pass while a lookup still goes by the side's own members.
+func TestNothingIsDeniedWhileTheListsFillAfterALongPartition(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40)
+	small := w.farthest(content(0))[:14]
+	w.setApart(small)
+	saved := w.closest(content(0))[0].save(lasting(0, 1))
+	w.run(40 * time.Minute)
+	w.tap = nil
+	for range 900 {
+		for _, n := range small {
+			if n.roll.Size() < 40 {
+				n.Lookup(n.clock(), Query{Key: content(0)})
+				n.drain()
+			}
+		}
+		w.run(200 * time.Millisecond)
+	}
+	w.run(LookupTime)
+	for _, n := range small {
+		for _, results := range n.results {
+			if errors.Is(results[len(results)-1].Err, ErrNotFound) {
+				t.Fatalf("%v has not found a saved key", n.contact.Addr)
+			}
+		}
+		n.expect(content(0), saved)
+	}
+}
+
+// "Busy" is sent without opening the request, so it stands in for a Pong.
+func TestMembersWhoHaveLostTheirDisksAreNoWitnessesWhileTheyAreBusy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	reader, emptied := w.nodes[0], w.nodes[3:8]
+	kill(w.nodes[3:])
+	for _, n := range emptied {
+		clear(n.saved)
+		n.start()
+	}
+	w.tap = func(from *node, d Datagram) bool {
+		to := w.at(d.To)
+		if from != reader || !slices.Contains(emptied, to) {
+			return true
+		}
+		w.after(oneWay, func() {
+			to.ReceiveLate(to.clock(), 2*rpc.ReplyWait, from.contact.Addr, d.Data)
+			to.drain()
+		})
+		return false
+	}
+	if slices.ContainsFunc(emptied, func(n *node) bool { return !n.repairer.HasForgot() }) {
+		t.Fatal("one has recovered already")
+	}
+	var outcomes []bool
+	reader.Wake(reader.clock())
+	call := rollcall.Call{Job: new(rpc.Job), Bar: rollcall.ToDeny, Witnesses: true, Since: reader.clock()}
+	reader.rollCall.Call(call, func(passed bool) { outcomes = append(outcomes, passed) })
+	reader.drain()
+	w.run(LookupTime)
+	if !slices.Equal(outcomes, []bool{false}) {
+		t.Errorf("with three witnesses of 12, the outcomes are %v", outcomes)
 	}
 }

@@ -232,6 +232,9 @@ func (d *round) ping() {
 			if !p.replied && again {
 				d.gained++
 			}
+			if reply.NoWitness() {
+				d.hear(p, &wire.Pong{Forgot: true, Short: true, New: true})
+			}
 			d.hear(p, reply.Body)
 		})
 	}

@@ -55,6 +55,9 @@ func (r *Roll) Tried() bool { return r.standing.enrolled > 0 }
 // Ignorant reports whether the peer is not Tried, and has been told of such a network, most of which it cannot hear.
 func (r *Roll) Ignorant() bool { return !r.Tried() && r.standing.failing && r.standing.claimed > 0 }
 
+// NoWitness is for rpc.Endpoint, whose "busy" stands in for a Pong.
+func (r *Roll) NoWitness() bool { return r.Forgot() || r.standing.isNew }
+
 // Review has a peer call the roll for the roll's own sake, if it is new or back, or its list has changed in size.
 func (r *Roll) Review() {
 	s := &r.standing

@@ -31,6 +31,8 @@ type Endpoint struct {
 	Liar func(keyspace.Point) bool
 	// Urgent, while it is set, picks requests that are served before others when the cap is full. It takes opening them all to find those.
 	Urgent func(wire.Body) bool
+	// NoWitness, if set, reports whether the peer's being there shows nothing of what its side has saved.
+	NoWitness func() bool
 	// Pressed, if set, reports whether renewals need more than their usual share of the cap to be in time.
 	Pressed func() bool
 	// Window limits the requests in flight. The same polls feed it.

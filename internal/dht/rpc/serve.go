@@ -182,7 +182,11 @@ func (ep *Endpoint) turnAway(h wire.Header, from netip.AddrPort, pass wire.Pass)
 	if gate.Floods(now, from) {
 		ep.noteFlood(from, proven, pass)
 	}
-	busy := ep.codec.Busy(ep.out.Spare(), h, pass)
+	encode := ep.codec.Busy
+	if ep.NoWitness != nil && ep.NoWitness() {
+		encode = ep.codec.BusyNoWitness
+	}
+	busy := encode(ep.out.Spare(), h, pass)
 	if ep.gate.Notifies(now) && ep.uplink.Notifies(now, OnWire(from, len(busy))) {
 		ep.emit(Datagram{To: from, Data: busy, Purpose: wire.ForTable, From: ep.ArrivedAt})
 	}
