@@ -59,12 +59,12 @@ func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
 // Expected returns the size that a founder or the link's maker has given, or else the link's. It is 0 without either.
 func (b *Book) Expected() float64 { return b.expected }
 
-// ReturnedWith returns the size in the lists that Restore has just loaded, if the peer had been introduced, or else 0.
+// ReturnedWith returns the usual size of the lists that Restore has just loaded, if the peer had been introduced, or else 0.
 func (b *Book) ReturnedWith() float64 {
 	if !b.returned {
 		return 0
 	}
-	return b.members.size
+	return max(b.members.size, b.members.UsualSize()) // Those who have lapsed may only have been upgraded first.
 }
 
 // View returns the parts of the peer's view that follow from its lists and its bootstrap peers.
