@@ -59,6 +59,9 @@ func PlaceOf(r *http.Request) uint64 {
 	return place
 }
 
+// NextPlace returns a place that is later than that of every request so far.
+func NextPlace() uint64 { return places.Add(1) }
+
 // HasHungUp reports whether the caller of r is known to have given it up. The context of r tells that only some time later.
 func HasHungUp(r *http.Request) bool {
 	c, ok := r.Context().Value(connectionKey{}).(*connection)

@@ -53,6 +53,9 @@ type Socket struct {
 	UDP    bool
 	// Inode tells it from any other that has its address later.
 	Inode uint32
+
+	// other is the address that it is connected to.
+	other netip.Addr
 }
 
 // CallerOf returns who has made r.

@@ -123,14 +123,14 @@ func diagnose(request []byte, flags netlink.HeaderFlags) (sockets []Socket, err 
 	replies, err := noted(conn.Execute(netlink.Message{Header: header, Data: request}))
 	for _, reply := range replies {
 		if b := reply.Data; len(b) >= diagReplySize {
-			ip := netip.AddrFrom16([16]byte(b[8:])).Unmap()
+			ip, other := netip.AddrFrom16([16]byte(b[8:])).Unmap(), netip.AddrFrom16([16]byte(b[24:])).Unmap()
 			if b[0] == unix.AF_INET {
-				ip = netip.AddrFrom4([4]byte(b[8:]))
+				ip, other = netip.AddrFrom4([4]byte(b[8:])), netip.AddrFrom4([4]byte(b[24:]))
 			}
 			at := netip.AddrPortFrom(ip, binary.BigEndian.Uint16(b[4:]))
 			sockets = append(sockets, Socket{
 				At: at, Device: int(binary.NativeEndian.Uint32(b[40:])), UDP: request[1] == unix.IPPROTO_UDP,
-				User: binary.NativeEndian.Uint32(b[64:]), Inode: binary.NativeEndian.Uint32(b[68:]),
+				User: binary.NativeEndian.Uint32(b[64:]), Inode: binary.NativeEndian.Uint32(b[68:]), other: other,
 			})
 		}
 	}

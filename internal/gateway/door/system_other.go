@@ -29,5 +29,8 @@ func descriptorLimit() int { return math.MaxInt32 }
 
 func isOwnCommand(*Socket) bool { return false }
 
+// IsAlone reports false, since only Linux says which connections a process has.
+func IsAlone(netip.AddrPort) bool { return false }
+
 // PortsOf returns nothing, since only Linux says which ports a process has.
 func PortsOf(string, uint16) []uint16 { return nil }

@@ -42,6 +42,9 @@ var (
 	// ErrLeftOut means that a key's record has no room for any of a lease's addresses.
 	ErrLeftOut = fmt.Errorf("%w: this node's other addresses under the key fill its record; provide it with fewer", lanternway.ErrNotSaved)
 
+	// ErrOvertaken means that a program has since said something else of a key, which stands.
+	ErrOvertaken = errors.New("a later call has taken the place of this one")
+
 	// ErrSuspended means that a lease is kept, and is not published until its source has a permit again.
 	ErrSuspended = errors.New("the program's leases are suspended")
 
@@ -90,14 +93,17 @@ type Lease struct {
 	Partial bool `json:"partial,omitempty"`
 	// Public says that a torrent has been announced to a URL which is not for one that may be private.
 	Public bool `json:"-"`
+	// Shaken says that the program has taken a handshake by TCP for it, so that a refusal is news.
+	Shaken bool `json:"-"`
 	// Unanswered says that the program's last call has failed, after which it may stay away for longer than Lifetime.
-	Unanswered bool `json:"-"`
+	// Mute says that it will not call again.
+	Unanswered, Mute bool `json:"-"`
 	// Lifetime does not count the time for which the machine sleeps. It may be longer than a record's.
 	Lifetime time.Duration `json:"lifetime"`
 	// Slack spares a publish: a lease that the program has already will do, if it
 	// ends less than this much too soon.
 	Slack time.Duration `json:"-"`
-	// Place is that of the request which asked for it, as from [door.PlaceOf].
+	// Place is that of the request which asked for it, as from [door.PlaceOf], or zero if its door keeps no order.
 	Place uint64 `json:"-"`
 	// Program and At are what the client calls itself and where it listens, if the door knows.
 	Program string         `json:"program,omitempty"`
@@ -162,6 +168,8 @@ type (
 		Quiet      int32         `json:"quiet,omitempty"`
 		Public     bool          `json:"public,omitempty"`
 		Unanswered bool          `json:"unanswered,omitempty"`
+		Mute       bool          `json:"mute,omitempty"`
+		Shaken     bool          `json:"shaken,omitempty"`
 	}
 	memo struct {
 		standing Standing
@@ -172,7 +180,10 @@ type (
 
 func offersOf(leases []Held) (offers []ledger.Offer) {
 	for _, h := range leases {
-		n := note{h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public, h.Unanswered}
+		n := note{
+			h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public, h.Unanswered, h.Mute,
+			h.Shaken,
+		}
 		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
 			Addresses: binaryOf(h.Addresses), Lifetime: h.Lifetime, Until: max(h.Until.UnixMilli(), 1),
@@ -199,6 +210,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 		}
 		h.Since, h.round, h.stopped = h.heard().Add(-n.Age), m.round, n.Stopped
 		h.quiet, h.Public, h.Unanswered, h.earlier = n.Quiet, n.Public, n.Unanswered, o.Earlier
+		h.Mute, h.Shaken = n.Mute, n.Shaken
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

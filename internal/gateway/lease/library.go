@@ -54,6 +54,7 @@ func (l Lease) isLong() bool { return l.Door == Tracker && l.Lifetime == longLif
 // It reports whether there was one. Call Sync before telling the client.
 func (t *Table) ReleaseSoon(key lanternway.Key, client string, place uint64) (found bool) {
 	t.use(func(b ledger.Book, now time.Time) {
+		t.noteEnd(holder{key, Tracker, client}, place)
 		for _, h := range leasesIn(b.Row(recordKey(key)), Tracker) {
 			isMeant := h.Client == client && h.Place <= place
 			if isMeant && h.isLong() && !h.Partial {

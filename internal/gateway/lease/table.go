@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"github.com/lanternway/lanternway"
 	"github.com/lanternway/lanternway/internal/dht/ledger"
 	"github.com/lanternway/lanternway/internal/driver"
+	"github.com/lanternway/lanternway/internal/recent"
 	"github.com/lanternway/lanternway/internal/record"
 )
 
@@ -41,11 +41,16 @@ type Table struct {
 	round atomic.Int32
 	// heard has the clients that have asked for a long lease since the start.
 	heard sync.Map
+	// ends has the places of the latest stops. It is used only within use.
+	ends recent.Map[holder, uint64]
 }
 
 // Of returns node's leases.
 func Of(node Node) *Table {
-	return &Table{MaxKeys: map[Door]int{Tracker: MaxTorrents, Router: MaxPins}, keeper: node.Ledger()}
+	return &Table{
+		MaxKeys: map[Door]int{Tracker: MaxTorrents, Router: MaxPins}, keeper: node.Ledger(),
+		ends: recent.New[holder, uint64](maxEnds),
+	}
 }
 
 // Open is like Of, and first moves those of an earlier release into the ledger, from the file at path.
@@ -58,13 +63,24 @@ func (t *Table) use(f func(b ledger.Book, now time.Time)) {
 	_ = t.keeper.Use(func(b ledger.Book) { f(b, b.Setting().Now) })
 }
 
-// Hold starts or extends a lease, and returns how long the client has held it. It fails only with
-// [ErrFull] or [ErrCrowded]. Call Sync before telling the client. Nobody need wait for the Outcome.
+// Hold starts or extends a lease, and returns how long the client has held it. It fails only with [ErrFull],
+// [ErrCrowded] or [ErrOvertaken]. Call Sync before telling the client. Nobody need wait for the Outcome.
 func (t *Table) Hold(key lanternway.Key, l Lease) (outcome *Outcome, age time.Duration, err error) {
+	return t.hold(key, l, func(b ledger.Book) bool { return !t.isOvertaken(b, key, l) })
+}
+
+// hold is Hold for a lease that is still the latest word of its program's.
+func (t *Table) hold(
+	key lanternway.Key, l Lease, isLatest func(ledger.Book) bool,
+) (outcome *Outcome, age time.Duration, err error) {
 	l.Addresses = ByUse(l.Addresses)
 	outcome = &Outcome{table: t, key: recordKey(key), lease: l}
 	t.use(func(b ledger.Book, now time.Time) {
 		row, writer := b.Row(recordKey(key)), l.Door.writer()
+		if !isLatest(b) {
+			err = ErrOvertaken
+			return
+		}
 		if err = t.checkRoom(b, row, l.Door); err != nil {
 			return
 		}
@@ -124,7 +140,7 @@ func (h Held) willDo(next Held) bool {
 
 func (h Held) extendedBy(next Held) Held {
 	next.Since, next.Standing, next.Place = h.Since, h.Standing, max(h.Place, next.Place)
-	next.Unanswered = h.Unanswered
+	next.Unanswered, next.Shaken = h.Unanswered, h.Shaken || next.Shaken
 	if h.Lifetime == next.Lifetime && h.heard().After(next.heard()) {
 		next.Until = h.Until // The clock may be slow. If it is right, the ledger sees to that.
 	}
@@ -215,23 +231,6 @@ func (t *Table) Fits(key lanternway.Key, l Lease) (err error) {
 	return err
 }
 
-// Release ends a client's lease on key, and reports whether there was one. Call Sync before telling the client.
-func (t *Table) Release(key lanternway.Key, d Door, client string) bool {
-	return t.ReleaseBefore(key, d, client, math.MaxUint64)
-}
-
-// ReleaseBefore is Release for a lease whose Place is no later than the given one.
-func (t *Table) ReleaseBefore(key lanternway.Key, d Door, client string, place uint64) (released bool) {
-	ends := func(h Held) bool { return h.Client == client && h.Place <= place }
-	t.use(func(b ledger.Book, _ time.Time) {
-		released = slices.ContainsFunc(leasesIn(b.Row(recordKey(key)), d), ends)
-		if released {
-			_ = say(b, key, d, func(leases []Held) []Held { return slices.DeleteFunc(leases, ends) }) // The row is there.
-		}
-	})
-	return released
-}
-
 // Sync returns once all that has been said to t is on disk, or fails with [lanternway.ErrDisk].
 // The node then keeps trying.
 func (t *Table) Sync(ctx context.Context) error {
@@ -246,6 +245,9 @@ func (t *Table) Sync(ctx context.Context) error {
 // On returns the leases on key through a door that have not run out, first the one that was heard from longest ago.
 func (t *Table) On(key lanternway.Key, d Door) (leases []Held) {
 	t.use(func(b ledger.Book, now time.Time) { leases = running(leasesIn(b.Row(recordKey(key)), d), now) })
+	for i := range leases {
+		leases[i].Key = key // A row that is known only from a record has no label.
+	}
 	slices.SortStableFunc(leases, byHeard)
 	return leases
 }
@@ -263,18 +265,6 @@ func (t *Table) Note(h Held, s Standing) {
 		leases := leasesIn(row, h.Door)
 		if at := slices.IndexFunc(leases, isClient(h.Client)); at >= 0 {
 			remember(row, h.Lease, memo{s, leases[at].round, leases[at].Place})
-		}
-	})
-}
-
-// NoteUnanswered sets that field of a client's lease, if there is one. It takes no publish.
-func (t *Table) NoteUnanswered(key lanternway.Key, d Door, client string, unanswered bool) {
-	t.use(func(b ledger.Book, _ time.Time) {
-		for _, h := range leasesIn(b.Row(recordKey(key)), d) {
-			if h.Client == client && h.Unanswered != unanswered {
-				h.Key = key
-				amend(b, h, func(h *Held) { h.Unanswered = unanswered })
-			}
 		}
 	})
 }

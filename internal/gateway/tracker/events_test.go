@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,35 +90,6 @@ func TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn(t *testing.T) {
 	}
 }
 
-func TestAPauseDoesNotCostTheNodeItsPlaceInATier(t *testing.T) {
-	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
-		get(tracker, started, "User-Agent", "qBittorrent/4.5.2")
-		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return false }
-		tracker.room.disowns = func(context.Context, netip.AddrPort, string) bool { return true }
-		got := get(tracker, hash+"&port=6881&event=stopped", "User-Agent", "qBittorrent/4.5.2").Body.String()
-		knownbug.Shows(t, "shared-tier", strings.Contains(got, "failure reason"),
-			"the stop fails, so libtorrent asks only the next tracker of the tier when the torrent is resumed")
-	})
-}
-
-func TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished(t *testing.T) {
-	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
-		// rtorrent drops the request as its download ends, and never calls again a tracker that has not answered.
-		untilItEnds, cancel := context.WithTimeout(t.Context(), holdGap/2)
-		defer cancel()
-		r := httptest.NewRequestWithContext(untilItEnds, http.MethodGet, Path+"?"+download, nil)
-		r.Header.Set("User-Agent", "rtorrent/0.9.8")
-		tracker.ServeHTTP(httptest.NewRecorder(), r)
-		isAnswered := untilItEnds.Err() == nil
-		if len(tracker.leases.ByKey(lease.Tracker)) != 1 {
-			t.Fatal("the download is not published")
-		}
-		time.Sleep(lifetime + time.Minute)
-		isLost := !isAnswered && len(tracker.leases.ByKey(lease.Tracker)) == 0
-		knownbug.Shows(t, "BT5-rtorrent", isLost, "the seed's lease has run out, though its client shakes hands for it")
-	})
-}
-
 func TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
 		node.knows(1, "/ip4/93.184.216.7/tcp/6881")
@@ -127,22 +97,5 @@ func TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline(t *testing.T) {
 		got := get(tracker, download, "User-Agent", "qBittorrent/4.5.2").Body.String()
 		knownbug.Shows(t, "BT5-returning-seeder", strings.Contains(got, "5:peers6:"),
 			"the client is given the absent seeder, and after failing there dials it only by uTP")
-	})
-}
-
-func TestATorrentThatLibtorrentPausesBeforeItsStartIsAnsweredIsWithdrawn(t *testing.T) {
-	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
-		time.Sleep(2 * minInterval) // The check after the node's start is over.
-		// The client shakes hands once, and has paused the torrent before it reads the answer. So it sends no stop.
-		var isPaused atomic.Bool
-		tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return !isPaused.Swap(true) }
-		tracker.room.disowns = func(context.Context, netip.AddrPort, string) bool { return isPaused.Load() }
-		get(tracker, started, "User-Agent", "qBittorrent/4.5.2")
-		if len(tracker.leases.ByKey(lease.Tracker)) != 1 {
-			t.Fatal("the torrent is not published")
-		}
-		time.Sleep(2 * time.Minute)
-		knownbug.Shows(t, "BT4-first-announce", len(tracker.leases.ByKey(lease.Tracker)) == 1,
-			"the paused torrent is still published after two minutes")
 	})
 }

@@ -93,7 +93,7 @@ func TestLibtorrentDisownsATorrentThatIsRemovedOrPausedAndNotOneThatIsFull(t *te
 		for try := 0; !spoke && try < 100; try++ {
 			spoke = askByUTP(t.Context(), client, func(s *utpStream) {
 				shakesInClear(s, "01234567890123456789")
-				got = s.isDisowned()
+				got = isDisowning(s.closeReason)
 			})
 		}
 		if !spoke || got != want {

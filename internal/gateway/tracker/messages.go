@@ -42,6 +42,10 @@ type announce struct {
 	downloading, starved bool
 	// repeatsStart says that an earlier start of rtorrent's has been published, and has had no answer.
 	repeatsStart bool
+	// isUnanswered says that it has had a failure, or has hung up.
+	isUnanswered bool
+	// isShaken says that it has shaken hands for the hash before, which is then that of a real torrent.
+	isShaken bool
 	// idle says that it has neither received nor sent anything.
 	idle bool
 	// unread says that the URL has the parameter Unread, and mayBePrivate that the client has since got the metadata.

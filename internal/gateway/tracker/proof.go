@@ -101,9 +101,9 @@ func (m *manner) answers(ask func(context.Context) bool) (yes bool) {
 
 // checkStart fails unless a's client shakes hands for its torrent. A script has no torrent, and its announce is taken
 // as it is. Where no handshake can succeed, it is enough that attach or the user has named the torrent.
-func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller) error {
+func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller) (isShaken bool, _ error) {
 	if !a.isFromClient() {
-		return nil
+		return false, nil
 	}
 	a.at = cmp.Or(a.proofAt, a.at)
 	if !a.at.IsValid() {
@@ -111,7 +111,7 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 		caller = door.Caller{} // The port need not be the caller's.
 	}
 	if !a.at.IsValid() {
-		return nil // It is aria2 fetching for a script, or else it is withheld until the user confirms it.
+		return false, nil // It is aria2 fetching for a script, or else it is withheld until the user confirms it.
 	}
 	m, isNamed := t.room.manners.at(a.at), t.node.Name(a.key()) != ""
 	isExcused := func() bool { return isNamed && !t.room.shakesHands(a.client, a.at) }
@@ -125,24 +125,25 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	if ok {
 		has = t.hasLease(a) // Another announce may have been proven meanwhile.
 		if !has {
-			has, isAnswer = t.room.prove(ctx, a, caller)
+			has, isAnswer = t.room.prove(ctx, a, caller, triesFor(a))
+			isShaken = has && !m.hasShakenByUTP.Load()
 		}
 		done()
 	}
 	if has {
-		return nil
+		return isShaken, nil
 	}
 	// A libtorrent that can be called from one address only refuses a torrent that is full, like one that it lacks.
 	isLibtorrent := isAnswer && slices.Contains(onLibtorrent, a.program)
 	mayBeFull := isNamed && isLibtorrent && !canSpread(a.at)
 	if (mayBeFull || isExcused()) && !t.room.isDisowned(ctx, a, isLibtorrent) {
-		return nil
+		return false, nil
 	}
 	m.contradicted.Store(time.Now().UnixMilli())
 	if !isAnswer {
-		return errUnproven
+		return false, errUnproven
 	}
-	return refusal.ErrNotHeld
+	return false, refusal.ErrNotHeld
 }
 
 // isDisowned reports whether a's client says outright that it does not run the torrent, as only libtorrent can.
@@ -195,13 +196,18 @@ func (r *room) shakesHands(client string, at netip.AddrPort) bool {
 	return m.hasShaken.Load()
 }
 
+// triesFor returns how many handshakes a's client may refuse for a torrent that it runs.
+func triesFor(a announce) int {
+	if canSpread(a.at) && slices.Contains(onLibtorrent, a.program) {
+		return fullTries
+	}
+	return 2
+}
+
 // prove reports whether a's client shakes hands for its torrent, and if not, whether it has refused in time. Take a
 // lane first.
-func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, isAnswer bool) {
-	m, tries := r.manners.at(a.at), 2
-	if canSpread(a.at) && slices.Contains(onLibtorrent, a.program) {
-		tries = fullTries
-	}
+func (r *room) prove(ctx context.Context, a announce, caller door.Caller, tries int) (has, isAnswer bool) {
+	m := r.manners.at(a.at)
 	for try, timeouts := 0, 0; try < tries+timeouts; try++ {
 		if isRecent(&m.timedOut) || ctx.Err() != nil {
 			return false, false
@@ -229,6 +235,9 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 			m.timedOut.Store(time.Now().UnixMilli())
 			return false, false
 		}
+		if try == 0 && r.isDisowned(ctx, a, tries == fullTries) {
+			break
+		}
 	}
 	return false, true
 }
@@ -236,7 +245,8 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 // mayAskInClear reports whether a's hash may be sent without encryption, which some clients refuse. A stranger chooses
 // those 20 bytes. If the port may be any server's, they must not have the line end that would make them a command.
 func (m *manner) mayAskInClear(a announce, caller door.Caller) bool {
-	return !strings.ContainsAny(a.hash, "\r\n") || m.hasShakenInClear.Load() || !caller.IsOpaque()
+	isHarmless := a.isShaken || !strings.ContainsAny(a.hash, "\r\n")
+	return isHarmless || m.hasShakenInClear.Load() || !caller.IsOpaque()
 }
 
 // takeLane is takeTurn for a handshake that may come from an address of its own, and then need not wait for others.

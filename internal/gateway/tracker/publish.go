@@ -28,7 +28,17 @@ const maxUnproven = 16_384
 var errUnproven = fmt.Errorf("%w (it has not answered the node in time)", refusal.ErrNotHeld)
 
 func (t *Tracker) hasLease(a announce) bool {
-	return slices.ContainsFunc(t.leases.On(a.key(), lease.Tracker), isClient(a.client))
+	_, has := t.leaseOf(a)
+	return has
+}
+
+func (t *Tracker) leaseOf(a announce) (lease.Held, bool) {
+	for _, h := range t.leases.On(a.key(), lease.Tracker) {
+		if h.Client == a.client {
+			return h, true
+		}
+	}
+	return lease.Held{}, false
 }
 
 // whereLeased returns a at the address that its lease has, if the client still listens there. libtorrent announces from
@@ -51,7 +61,7 @@ func (t *Tracker) publish(ctx context.Context, a announce, call egress.Call) (in
 		return maxInterval, nil // The torrent has the plain URL too, and the announces to that decide.
 	}
 	if a.mayBePrivate {
-		t.leases.Release(a.key(), lease.Tracker, a.client)
+		t.leases.ReleaseBefore(a.key(), lease.Tracker, a.client, a.place)
 		t.Refusals.Note(refusal.ErrMayBePrivate, a.key())
 		return maxInterval, refusal.ErrMayBePrivate
 	}
@@ -78,20 +88,22 @@ func (t *Tracker) publish(ctx context.Context, a announce, call egress.Call) (in
 }
 
 // start is hold for a client that has no lease yet. libtorrent stays away for minutes whatever it is asked, so if it
-// has not answered a handshake in time, the node tries again until the given time.
+// has not answered a handshake in time, the node tries again until the given time. After a refusal it tries once more,
+// since a torrent that is paused and resumed during its announce makes no other.
 func (t *Tracker) start(
 	ctx context.Context, a announce, c door.Caller, l lease.Lease, until time.Time,
-) (time.Duration, error) {
-	err := t.checkStart(ctx, a, c)
-	if err == nil {
+) (_ time.Duration, err error) {
+	if l.Shaken, err = t.checkStart(ctx, a, c); err == nil {
 		t.stops.noteStart(a)
 		return t.hold(ctx, a, l)
 	}
 	t.Refusals.Note(err, a.key())
-	if errors.Is(err, errUnproven) && slices.Contains(onLibtorrent, a.program) && time.Now().Before(until) {
+	if slices.Contains(onLibtorrent, a.program) && time.Now().Before(until) {
+		if !errors.Is(err, errUnproven) {
+			until = time.Now()
+		}
 		t.unproven.retry(a, func(ctx context.Context) {
 			_, _ = t.start(ctx, a, c, l, until) // The status has the outcome.
-			t.heedLaterStop(a)
 		})
 	}
 	return minInterval, err
@@ -100,6 +112,9 @@ func (t *Tracker) start(
 func (t *Tracker) hold(ctx context.Context, a announce, l lease.Lease) (interval time.Duration, err error) {
 	l.Kept = t.gate.Kept(l.Source)
 	running, again, full := t.room.hold(ctx, a.key(), l)
+	if errors.Is(full, lease.ErrOvertaken) {
+		return minInterval, nil
+	}
 	interval = maxInterval
 	if full == nil || again {
 		interval = max(running, minInterval)
@@ -168,11 +183,16 @@ func (u *unproven) take(a announce, only *announce) bool {
 }
 
 func (u *unproven) forget(keys []lanternway.Key) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	maps.DeleteFunc(u.waiting, isAmong[*announce](keys))
+}
+
+// isAmong matches the entries for keys in a map by hash and client.
+func isAmong[V any](keys []lanternway.Key) func([2]string, V) bool {
 	hashes := map[string]bool{}
 	for _, key := range keys {
 		hashes[hashOf(key)] = true
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	maps.DeleteFunc(u.waiting, func(id [2]string, _ *announce) bool { return hashes[id[0]] })
+	return func(id [2]string, _ V) bool { return hashes[id[0]] }
 }

@@ -1,18 +1,21 @@
 package tracker
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/lanternway/lanternway/internal/gateway/door"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
 // This file makes up for what a restart of the node has ended or missed.
 
-// resume goes on with the watches and the following that a restart has ended. A lease does not say whether its download
+// loadTime is how long a client that has started with the machine is given to load its torrents.
+const loadTime = 30 * time.Second
+
+// resume goes on with the watches and the reviews that a restart has ended. A lease does not say whether its download
 // has received anything, and introductions do no harm to one that has.
 func (t *Tracker) resume() {
 	for _, h := range t.leases.Downloads() {
@@ -22,11 +25,8 @@ func (t *Tracker) resume() {
 		}
 		a.event, a.want, a.downloading, a.starved = "started", maxPeers, true, true
 		t.starved.update(a)
-		if h.Unanswered {
-			t.noteAnswer(a, door.Caller{}, true)
-		}
 	}
-	time.AfterFunc(minInterval, t.endUnheld) // A client that has started with the machine is given time to load.
+	time.AfterFunc(loadTime, t.reviewAll)
 }
 
 // announceOf returns who has announced a lease, if that client can be called.
@@ -34,23 +34,30 @@ func announceOf(h lease.Held) (_ announce, ok bool) {
 	port, err := strconv.ParseUint(portOf(h.Client), 10, 16)
 	return announce{
 		hash: hashOf(h.Key), torrent: hashOf(h.Key), port: uint16(port), client: h.Client, program: h.Program,
-		at: h.At, place: h.Place,
+		at: h.At, place: h.Place, isShaken: h.Shaken,
 	}, err == nil && h.At.IsValid()
 }
 
-// endUnheld ends the leases of torrents that were stopped while the node was off, since libtorrent does not repeat a
-// stop that has failed. The client must say so outright. A mere refusal proves nothing, even if it shakes hands for
-// others: once it has all the connections that it takes, it refuses every caller for its busiest torrent.
-func (t *Tracker) endUnheld() {
-	ctx := context.Background()
+// reviewAll asks about every lease that has not been announced since the start. Its torrent may have been stopped while
+// the node was off, and only Transmission repeats a stop that has failed.
+func (t *Tracker) reviewAll() {
+	byClient := map[string][]announce{}
 	for _, h := range slices.Concat(t.leases.ByKey(lease.Tracker)...) {
-		a, ok := announceOf(h)
-		isHeard := a.place > 0 // A place is kept only in memory.
-		if !ok || isHeard || !slices.Contains(onLibtorrent, a.program) {
-			continue
+		isHeard := h.Place > 0 // A place is kept only in memory.
+		if a, ok := announceOf(h); ok && !isHeard && a.isFromClient() {
+			byClient[a.client] = append(byClient[a.client], a)
 		}
-		if t.room.check(ctx, h) != lease.Confirmed && t.room.isDisowned(ctx, a, true) {
-			t.stop(a, a.place)
-		}
+	}
+	for _, all := range byClient {
+		go func() {
+			var some errgroup.Group
+			some.SetLimit(maxReviews)
+			for _, a := range all {
+				some.Go(func() error {
+					t.review(inquiry{announce: a, since: time.Now()})
+					return nil
+				})
+			}
+		}()
 	}
 }

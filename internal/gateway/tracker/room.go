@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/recent"
 )
@@ -30,6 +31,8 @@ type room struct {
 	has, hasInClear, hasByUTP, serves func(ctx context.Context, client netip.AddrPort, hash string) bool
 	// disowns asks it whether it gives an unknown or a paused torrent as its reason for a refusal.
 	disowns func(ctx context.Context, client netip.AddrPort, hash string) bool
+	// denies asks whether its refusal of a lease's torrent can only mean that it does not run that.
+	denies func(ctx context.Context, h lease.Held) bool
 
 	manners  manners
 	suspects suspects
@@ -37,15 +40,18 @@ type room struct {
 	turns [64]chan struct{}
 	// lanes has a token for each handshake that comes from an address of its own.
 	lanes chan struct{}
+	// reviews and reviewTurns are the same for those that no announce waits for.
+	reviews     chan struct{}
+	reviewTurns [64]chan struct{}
 }
 
 func newRoom(leases *lease.Table) *room {
 	r := &room{leases: leases, has: hasTorrent, hasInClear: hasTorrentInClear, serves: servesTorrent}
-	r.hasByUTP, r.disowns = hasTorrentByUTP, disownsByUTP
-	r.lanes = make(chan struct{}, maxSpread)
+	r.hasByUTP, r.disowns, r.denies = hasTorrentByUTP, disownsByUTP, denies
+	r.lanes, r.reviews = make(chan struct{}, maxSpread), make(chan struct{}, maxReviews)
 	r.manners.of = recent.New[netip.AddrPort, *manner](maxProven)
 	for i := range r.turns {
-		r.turns[i] = make(chan struct{}, 1)
+		r.turns[i], r.reviewTurns[i] = make(chan struct{}, 1), make(chan struct{}, 1)
 	}
 	return r
 }
@@ -84,7 +90,7 @@ func (r *room) hold(ctx context.Context, key lanternway.Key, l lease.Lease) (run
 		if err == nil {
 			r.note(newcomer, newcomer.Standing)
 		}
-		if err == nil || !hasRoom {
+		if !errors.Is(err, lease.ErrFull) || !hasRoom {
 			return running, err != nil, err
 		}
 	}
@@ -102,7 +108,7 @@ func (r *room) dropOneOf(ctx context.Context, leases []lease.Held) {
 	}
 	checks.Wait()
 	if at := slices.IndexFunc(leases, func(h lease.Held) bool { return h.Standing != lease.Confirmed }); at >= 0 {
-		r.leases.Release(leases[at].Key, lease.Tracker, leases[at].Client)
+		r.leases.End(leases[at])
 	}
 }
 
@@ -138,7 +144,9 @@ func (r *room) check(ctx context.Context, h lease.Held) lease.Standing {
 // restarted on another, or have announced the one that its router gave it. If from has the addresses of its machine, clients on others stay.
 // Without them, a key that is still announced from several machines stays, since there is no telling which is meant.
 func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program string, port uint16, from ...netip.Addr) (released int, err error) {
+	place := door.NextPlace()
 	t.unproven.forget(keys)
+	t.stops.forget(keys)
 	gone := map[netip.AddrPort]bool{{}: true}
 	isGone := func(at netip.AddrPort) bool {
 		if _, tried := gone[at]; !tried {
@@ -160,7 +168,7 @@ func (t *Tracker) Release(ctx context.Context, keys []lanternway.Key, program st
 		unsure := len(from) == 0 && onSeveralMachines(slices.DeleteFunc(slices.Clone(matches), func(h lease.Held) bool { return isGone(h.At) }))
 		for _, h := range matches {
 			if !unsure || isGone(h.At) {
-				t.end(key, h.Client)
+				t.end(key, h.Client, place)
 				released++
 			}
 		}
@@ -200,14 +208,17 @@ func (t *Tracker) endEarlier(ctx context.Context, a announce) {
 			over = a.client == strconv.Itoa(int(a.at.Port())) || t.room.check(ctx, h) == lease.Doubted
 		}
 		if over {
-			t.end(a.key(), h.Client)
+			t.end(a.key(), h.Client, h.Place)
 		}
 	}
 }
 
-func (t *Tracker) end(key lanternway.Key, client string) {
-	t.starved.end(hashOf(key), client)
-	t.leases.Release(key, lease.Tracker, client)
+// end ends what a client has announced up to the given place.
+func (t *Tracker) end(key lanternway.Key, client string, place uint64) {
+	t.leases.ReleaseBefore(key, lease.Tracker, client, place)
+	if !slices.ContainsFunc(t.leases.On(key, lease.Tracker), isClient(client)) {
+		t.starved.end(hashOf(key), client)
+	}
 }
 
 // refuses reports whether nobody listens at an address.

@@ -2,28 +2,45 @@ package tracker
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 	"github.com/lanternway/lanternway/internal/recent"
 )
 
-// Requests that have waited together are handled in any order, so a stop and an announce go by their places, as from [door.PlaceOf].
+// This file takes a client's stops.
+//
+// If a torrent is resumed before libtorrent has read the answer to its stop, it sends no start. After a failure it
+// announces within seconds, but turns to any other tracker of the tier for good. After a success it keeps this tracker,
+// and stays away for five minutes. So a stop fails only if its torrent is seen to run. That cannot rule out a resume a
+// moment later, so the client is asked again once it has read a success, and the lease is restored if the torrent runs.
 
-// Stops that come faster than stopRate a second, after a burst, are taken for those of a client that quits.
-const stopRate, stopBurst = 1, 100
+const (
+	// Stops that come faster than stopRate a second, after a burst, are taken for those of a client that quits.
+	stopRate, stopBurst = 1, 100
+	// maxKeysKept is for how many leases the key of their start is remembered.
+	maxKeysKept = 1024
+	// restoredLifetime lasts until libtorrent announces by itself, as it does if the torrent still has this tracker.
+	restoredLifetime = libtorrentInterval + time.Minute
+)
 
-// stops has the places of the latest stops.
 type stops struct {
-	mu     sync.Mutex
-	places recent.Map[[2]string, uint64]
-	pace   *rate.Limiter
+	mu   sync.Mutex
+	pace *rate.Limiter
 	// keys has those with which the latest leases were begun.
 	keys recent.Map[[2]string, string]
+	// ended has the leases that may yet be restored, each with the place of the last stop. libtorrent sends one from each
+	// of its addresses, and only the first finds the lease.
+	ended map[[2]string]lease.Held
 }
 
 func (s *stops) noteStart(a announce) {
@@ -39,32 +56,84 @@ func (s *stops) hasKeyOfStart(a announce) bool {
 	return key == a.torrent
 }
 
-// note takes a request, and returns the place of the last stop for its torrent and client.
-func (s *stops) note(a announce) uint64 {
+// keep returns the lease that a stop ends, or that one just before it has ended. drop must follow.
+func (s *stops) keep(a announce, current func(announce) (lease.Held, bool)) (lease.Held, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	whose := [2]string{a.hash, a.client}
-	last, _ := s.places.Get(whose)
-	if a.event == "stopped" && a.place > last {
-		last = a.place
-		s.places.Put(whose, last)
+	id := [2]string{a.hash, a.client}
+	h, ok := current(a)
+	if !ok {
+		h, ok = s.ended[id]
 	}
-	return last
+	if !ok || !h.At.IsValid() {
+		return h, false
+	}
+	h.Place = max(h.Place, a.place)
+	if h.Place == a.place {
+		s.ended[id] = h
+	}
+	return h, true
 }
 
-// takeStop ends a's lease, unless its client goes on with the torrent. It fails if the end is not on disk in time.
+// drop reports whether a's lease was still kept for a, and for no later stop.
+func (s *stops) drop(a announce) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := [2]string{a.hash, a.client}
+	h, ok := s.ended[id]
+	if ok && h.Place == a.place {
+		delete(s.ended, id)
+	}
+	return ok && h.Place == a.place
+}
+
+// forget is for torrents that have had the tracker taken off.
+func (s *stops) forget(keys []lanternway.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.ended, isAmong[lease.Held](keys))
+}
+
+// takeStop ends a's lease, unless its client goes on with the torrent, and returns the error to answer with, if any.
+func (t *Tracker) takeStop(request timed, a announce, hasHungUp func() bool) error {
+	if !slices.Contains(onLibtorrent, a.program) {
+		return t.heedStop(request, a)
+	}
+	h, had := t.stops.keep(a, t.leaseOf)
+	runs := make(chan bool, 1)
+	go func() { runs <- had && t.isSeenToRun(request, h) }()
+	err := t.heedStop(request, a)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("%w; %w", err, errStopped)
+	case <-runs:
+		err = errStopped
+	}
+	// After a failure the client speaks for itself. The stop from another of its addresses may still be on its way.
+	mayBeSilent := had && err == nil && !hasHungUp()
+	time.AfterFunc(readTime, func() {
+		if mayBeSilent {
+			t.restore(a, h)
+		}
+		t.stops.drop(a)
+	})
+	return err
+}
+
+// heedStop fails if the end of the lease is not on disk in time.
 //
 // A stop that still waits for its check does not fail. Transmission would repeat it for minutes, and hold back the
 // start of a torrent that has been resumed. That start has a later place, and so stands whatever the check finds.
-func (t *Tracker) takeStop(request timed, a announce) error {
+func (t *Tracker) heedStop(request timed, a announce) error {
 	var isBelieved atomic.Bool
 	stop := beginChange(request, func(ctx context.Context) (time.Duration, error) {
 		if t.disprovesStop(ctx, a) {
+			t.reviewLater(inquiry{announce: a}, minInterval) // It may have been true, and not yet have taken effect.
 			return 0, nil
 		}
 		isBelieved.Store(true)
 		t.unproven.take(a, nil)
-		t.stop(a, t.stops.note(a))
+		t.stop(a.key(), a.client, a.place)
 		t.Refusals.Note(nil, a.key())
 		return 0, t.leases.Sync(ctx)
 	})
@@ -74,21 +143,31 @@ func (t *Tracker) takeStop(request timed, a announce) error {
 	return nil
 }
 
-// heedLaterStop ends the lease that a has just taken, if a stop has overtaken it.
-func (t *Tracker) heedLaterStop(a announce) {
-	if stopped := t.stops.note(a); stopped > a.place {
-		t.stop(a, stopped)
+// isSeenToRun makes one try at a handshake, and does not wait for its turn.
+func (t *Tracker) isSeenToRun(request timed, h lease.Held) bool {
+	ctx, cancel := request.by(turnWait)
+	defer cancel()
+	a, _ := announceOf(h)
+	has, _ := t.room.prove(ctx, a, door.Caller{}, 1)
+	return has
+}
+
+// restore gives back the lease that a stop has ended, if the torrent runs and its client has said nothing since.
+func (t *Tracker) restore(stop announce, h lease.Held) {
+	if t.room.ask(h, false) != running || !t.stops.drop(stop) {
+		return
+	}
+	h.Lifetime, h.Slack = restoredLifetime, 0
+	if _, _, err := t.leases.Hold(h.Key, h.Lease); err == nil {
+		stop.isUnanswered = true // The client takes itself for unannounced, and would send no other stop.
+		t.followUp(stop, true)
 	}
 }
 
-// stop ends what a's client has announced before the given place.
-func (t *Tracker) stop(a announce, place uint64) {
+// stop ends what a client has announced up to the given place.
+func (t *Tracker) stop(key lanternway.Key, client string, place uint64) {
 	// A client that quits stops every torrent. To withdraw a library and publish it again takes longer than a restart.
-	if !t.stops.pace.Allow() && t.leases.ReleaseSoon(a.key(), a.client, place) {
-		return
-	}
-	t.leases.ReleaseBefore(a.key(), lease.Tracker, a.client, place)
-	if !t.hasLease(a) {
-		t.starved.end(a.hash, a.client)
+	if t.stops.pace.Allow() || !t.leases.ReleaseSoon(key, client, place) {
+		t.end(key, client, place)
 	}
 }

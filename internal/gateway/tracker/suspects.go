@@ -133,7 +133,7 @@ func (r *room) dropSuspect() bool {
 		leases := r.leases.On(r.suspects.take(client), lease.Tracker)
 		if len(leases) > 0 && !slices.ContainsFunc(leases, func(h lease.Held) bool { return h.Standing != lease.Doubted }) {
 			for _, h := range leases {
-				r.leases.Release(h.Key, lease.Tracker, h.Client)
+				r.leases.End(h)
 			}
 			return true
 		}

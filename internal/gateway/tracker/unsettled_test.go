@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -111,9 +112,11 @@ func TestADownloadWhoseAnnounceHasFailedIsFollowedAfterARestart(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, before *Tracker) {
 		node.doubts()
 		get(before, download+"&downloaded=1", "User-Agent", "qBittorrent/4.5.2")
-		before.failures.mu.Lock()
-		clear(before.failures.last) // That ends its following.
-		before.failures.mu.Unlock()
+		synctest.Wait()
+		h := before.leases.Downloads()[0]
+		before.leases.End(h) // Its copy is like a lease from the disk, which has no place and no review.
+		h.Place = 0
+		before.leases.Hold(numbered(1), h.Lease)
 		after := newWithoutResuming(node, before.leases, openGate{})
 		after.room.has, after.starved.introduce = before.room.has, before.starved.introduce
 		after.resume()

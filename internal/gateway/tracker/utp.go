@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -55,11 +56,11 @@ func hasTorrentByUTP(ctx context.Context, client netip.AddrPort, hash string) bo
 
 // disownsByUTP reports whether a client ends a handshake with the reason that it does not run the torrent.
 func disownsByUTP(ctx context.Context, client netip.AddrPort, hash string) bool {
-	_, disowns := shakeByUTP(ctx, client, hash)
-	return disowns
+	_, reason := shakeByUTP(ctx, client, hash)
+	return isDisowning(reason)
 }
 
-func shakeByUTP(ctx context.Context, client netip.AddrPort, hash string) (has, disowns bool) {
+func shakeByUTP(ctx context.Context, client netip.AddrPort, hash string) (has bool, closeReason uint16) {
 	isEncrypted := func(s *utpStream) bool {
 		_, _, err := mse.InitiateHandshake(s, []byte(hash), nil, mse.AllSupportedCrypto)
 		return err == nil
@@ -68,13 +69,13 @@ func shakeByUTP(ctx context.Context, client netip.AddrPort, hash string) (has, d
 	for _, shake := range []func(*utpStream) bool{isEncrypted, isInClear} {
 		speaks := askByUTP(ctx, client, func(s *utpStream) {
 			has = shake(s)
-			disowns = s.isDisowned()
+			closeReason = cmp.Or(s.closeReason, closeReason)
 		})
-		if !speaks || has || disowns {
+		if !speaks || has || isDisowning(closeReason) {
 			break
 		}
 	}
-	return has, disowns
+	return has, closeReason
 }
 
 func askByUTP(ctx context.Context, client netip.AddrPort, ask func(*utpStream)) (speaks bool) {
@@ -101,8 +102,8 @@ func askByUTP(ctx context.Context, client netip.AddrPort, ask func(*utpStream)) 
 	return true
 }
 
-func (s *utpStream) isDisowned() bool {
-	return s.closeReason == utpUnknownHash || s.closeReason == utpNotRunning
+func isDisowning(closeReason uint16) bool {
+	return closeReason == utpUnknownHash || closeReason == utpNotRunning
 }
 
 func (s *utpStream) send(kind byte, payload []byte) error {

@@ -1,0 +1,184 @@
+package tracker
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/lease"
+)
+
+// These tests are about the node asking a client what it runs, where an event may be missing.
+
+const (
+	qBittorrent = "qBittorrent/4.5.2"
+	stop        = hash + "&port=6881&event=stopped&key=%FE%00"
+)
+
+// switchable has the client shake hands while the result is true, and otherwise show that it does not run the torrent.
+func switchable(tracker *Tracker) *atomic.Bool {
+	var runs atomic.Bool
+	runs.Store(true)
+	tracker.room.has = func(context.Context, netip.AddrPort, string) bool { return runs.Load() }
+	tracker.room.denies = func(context.Context, lease.Held) bool { return !runs.Load() }
+	return &runs
+}
+
+func leased(tracker *Tracker) int { return len(tracker.leases.ByKey(lease.Tracker)) }
+
+func TestAPauseDoesNotCostTheNodeItsPlaceInATier(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		runs := switchable(tracker)
+		get(tracker, started, "User-Agent", qBittorrent)
+		runs.Store(false)
+		if got := get(tracker, stop, "User-Agent", qBittorrent).Body.String(); strings.Contains(got, "failure reason") {
+			t.Errorf("the stop gets %q, after which libtorrent asks only the next tracker of the tier", got)
+		}
+		if time.Sleep(time.Minute); leased(tracker) > 0 {
+			t.Error("the paused torrent is published")
+		}
+	})
+}
+
+func TestATorrentThatIsResumedJustBeforeItsStopSucceedsIsPublishedWhileItRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		then  func(*Tracker, *atomic.Bool)
+		after time.Duration
+		want  int
+	}{
+		"until it announces by itself": {func(*Tracker, *atomic.Bool) {}, libtorrentInterval, 1},
+		"and has lost the tracker":     {func(*Tracker, *atomic.Bool) {}, restoredLifetime + minInterval, 0},
+		"and is paused without a word": {func(_ *Tracker, runs *atomic.Bool) { time.Sleep(time.Minute); runs.Store(false) }, time.Minute, 0},
+		"and attach is undone": {func(tracker *Tracker, _ *atomic.Bool) {
+			a, _ := parseAnnounce(httptest.NewRequest(http.MethodGet, "/?"+started, nil))
+			tracker.Release(context.Background(), []lanternway.Key{a.key()}, "qbittorrent", 6881)
+		}, time.Minute, 0},
+	} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			time.Sleep(2 * loadTime)
+			runs := switchable(tracker)
+			get(tracker, started, "User-Agent", qBittorrent)
+			runs.Store(false)
+			get(tracker, stop, "User-Agent", qBittorrent)
+			get(tracker, stop, "User-Agent", qBittorrent) // This is from its other address.
+			runs.Store(true)
+			c.then(tracker, runs)
+			if time.Sleep(c.after); leased(tracker) != c.want {
+				t.Errorf("%s, it has %d leases", name, leased(tracker))
+			}
+		})
+	}
+}
+
+func TestATorrentThatIsStoppedBeforeItsStartIsAnsweredIsWithdrawn(t *testing.T) {
+	for _, agent := range []string{qBittorrent, "Transmission/3.00", "rtorrent/0.9.8"} {
+		for _, mayBeFull := range []bool{false, true} {
+			story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+				time.Sleep(2 * loadTime)
+				runs := switchable(tracker)
+				tracker.room.denies = func(context.Context, lease.Held) bool { return !mayBeFull }
+				if get(tracker, started, "User-Agent", agent); leased(tracker) != 1 {
+					t.Fatal("the torrent is not published")
+				}
+				runs.Store(false)
+				if time.Sleep(2 * time.Minute); (leased(tracker) == 1) != mayBeFull {
+					t.Errorf("%s may only be full: %t, and has %d leases", agent, mayBeFull, leased(tracker))
+				}
+			})
+		}
+	}
+}
+
+func TestATorrentThatIsPausedAndResumedDuringItsStartIsPublished(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		runs := switchable(tracker)
+		runs.Store(false)
+		get(tracker, started, "User-Agent", qBittorrent)
+		runs.Store(true)
+		if time.Sleep(time.Minute); leased(tracker) != 1 {
+			t.Error("it is not published")
+		}
+	})
+}
+
+func TestAfterARestartOnlyAClientThatHasShakenHandsIsTakenAtItsDenial(t *testing.T) {
+	for _, program := range []string{"qbittorrent", transmission, "aria2", "rtorrent"} {
+		for _, isShaken := range []bool{true, false} {
+			story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+				switchable(tracker).Store(false)
+				tracker.leases.Hold(numbered(1), lease.Lease{
+					Door: lease.Tracker, Client: "6881", Program: program, At: netip.AddrPortFrom(ipv4Loopback, 6881),
+					Addresses: lease.AtPort(6881), Lifetime: lifetime, Shaken: isShaken,
+				})
+				if time.Sleep(time.Minute); (leased(tracker) == 0) != isShaken {
+					t.Errorf("%s has shaken hands: %t, and has %d leases", program, isShaken, leased(tracker))
+				}
+			})
+		}
+	}
+}
+
+func TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		runs := switchable(tracker)
+		tracker.hasAll = tracker.room.has
+		// rtorrent drops the request as its download ends, and never calls again a tracker that has not answered.
+		untilItEnds, cancel := context.WithTimeout(t.Context(), holdGap/2)
+		defer cancel()
+		r := httptest.NewRequestWithContext(untilItEnds, http.MethodGet, Path+"?"+download, nil)
+		r.Header.Set("User-Agent", "rtorrent/0.9.8")
+		tracker.ServeHTTP(httptest.NewRecorder(), r)
+		for _, wait := range []time.Duration{time.Minute, 3 * lifetime} {
+			if time.Sleep(wait); leased(tracker) != 1 || len(tracker.leases.Downloads()) > 0 {
+				t.Fatalf("after %v it is not published as a seed", wait)
+			}
+		}
+		runs.Store(false)
+		if time.Sleep(time.Minute); leased(tracker) > 0 {
+			t.Error("it has been stopped, and is still published")
+		}
+	})
+}
+
+func TestAnAnnounceThatWaitsForItsCheckDoesNotOverrideALaterOne(t *testing.T) {
+	for later, want := range map[string]string{"left=0": "seed", Unread + "=1&left=0": "nothing"} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			var calls atomic.Int32
+			tracker.room.has = func(context.Context, netip.AddrPort, string) bool {
+				if calls.Add(1) == 1 {
+					time.Sleep(time.Second)
+				}
+				return true
+			}
+			tell := func(state string) {
+				get(tracker, fmt.Sprintf("%s&port=6881&numwant=0&%s", hash, state), "User-Agent", qBittorrent, "From", onLoopback)
+			}
+			go tell(Unread + "=1&left=16384&downloaded=0")
+			time.Sleep(time.Millisecond)
+			tell(later)
+			time.Sleep(time.Minute)
+			got := []string{"nothing", "seed", "download"}[leased(tracker)+len(tracker.leases.Downloads())]
+			if got != want {
+				t.Errorf("after %s, the node publishes: %s", later, got)
+			}
+		})
+	}
+}
+
+func TestABitfieldIsASeedsOnlyWithoutAGap(t *testing.T) {
+	for field, want := range map[string]bool{
+		"\x80": true, "\xff": true, "\xff\xff\xe0": true,
+		"": false, "\x00": false, "\x40": false, "\xff\x00": false, "\xfe\xff": false, "\xff\xa0": false,
+	} {
+		if hasNoGap([]byte(field)) != want {
+			t.Errorf("%x is not taken for %t", field, want)
+		}
+	}
+}
