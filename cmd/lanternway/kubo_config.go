@@ -163,6 +163,9 @@ func (c kuboConfig) sharing() map[string]any {
 			settings[name] = true
 		}
 	}
+	if name := "Ipns.RepublishPeriod"; c.get(name) == nil || c.has(name, "") {
+		settings[name] = ipfs.NamesPeriod.String()
+	}
 	const intervalSetting = "Provide.DHT.Interval"
 	interval, err := time.ParseDuration(fmt.Sprint(c.get(intervalSetting)))
 	if err == nil && (interval == 0 || interval > ipfs.KubosPeriod) {

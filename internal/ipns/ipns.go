@@ -26,6 +26,8 @@ type Record struct {
 	Value    string
 	Sequence uint64
 	Expires  time.Time
+	// TTL is for how long a reader may cache it.
+	TTL time.Duration
 
 	signature, data string
 }
@@ -52,6 +54,7 @@ func Read(name identity.Key, encoded string, verify Verifier) (Record, error) {
 		return Record{}, ErrMalformed
 	}
 	r.Value, r.Sequence, r.Expires = signed[valueField].text, signed[sequenceField].number, expires
+	r.TTL = time.Duration(signed[ttlField].number)
 	return r, nil
 }
 

@@ -21,6 +21,16 @@ import (
 
 const ipnsType = "application/vnd.ipfs.ipns-record"
 
+const (
+	// NamesPeriod is how often attach has Kubo repeat its names, and the least that Kubo allows. It ignores a put that
+	// has failed, and has no command that gives the record, so only a repeat makes up for one that the node has missed.
+	NamesPeriod = time.Minute
+	// kubosTTL is that of every record which Kubo repeats, whatever the user has chosen.
+	kubosTTL = 5 * time.Minute
+	// A repeat is published once it adds a renewalShare to its name's life. That is every four hours, as is Kubo's way.
+	renewalShare = 12
+)
+
 var (
 	errMediaType = errors.New("IPNS records are sent as " + ipnsType)
 	errBadRecord = errors.New("the IPNS record is refused")
@@ -87,7 +97,8 @@ func (rt *Router) takeName(w http.ResponseWriter, r *http.Request, name PeerID) 
 	if err != nil {
 		err = invalid("the body must be an IPNS record of at most %d bytes", ipns.MaxSize)
 	} else {
-		err = rt.publishName(r.Context(), name, encoded, func(earlier string) (string, error) {
+		_, isAttached := rt.callOfAttached(r)
+		err = rt.publishName(r.Context(), name, encoded, isAttached, func(earlier string) (string, error) {
 			call := rt.callFor(r, name)
 			call.Earlier = earlier
 			return rt.admit(r, call)
@@ -112,15 +123,15 @@ func (rt *Router) callFor(r *http.Request, name PeerID) egress.Call {
 
 // PublishName publishes an IPNS record for a program in the node's own process, and returns once it is saved.
 func (rt *Router) PublishName(ctx context.Context, name PeerID, encoded []byte) error {
-	return rt.publishName(ctx, name, encoded, func(string) (string, error) { return "", nil })
+	return rt.publishName(ctx, name, encoded, false, func(string) (string, error) { return "", nil })
 }
 
 // An admission returns the source for a name's lease, given that of the one which it has.
 type admission func(earlier string) (source string, err error)
 
 // publishName asks admit for the source. A name is usually its program's peer ID, and its record has the node's key, so
-// it would give away a program in a VPN as a provide would.
-func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, admit admission) error {
+// it would give away a program in a VPN as a provide would. repeats says that the program does so in each [NamesPeriod].
+func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, repeats bool, admit admission) error {
 	key, ok := name.peerKey()
 	if !ok {
 		return errKeyType
@@ -139,6 +150,10 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	}
 	if withheld != nil && !errors.Is(withheld, egress.ErrWithheld) {
 		return withheld
+	}
+	mayBeRepeat := repeats && withheld == nil && source == earlier
+	if mayBeRepeat && isRepeat(ipns.Reread(key, fitted), rt.leases.SavedName(key)) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, provideTime, errSlow)
 	defer cancel()
@@ -166,4 +181,11 @@ func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, 
 	}
 	// Done any earlier, this would leave the node's own readers with neither version while the new one waits.
 	return rt.node.AcceptIPNS(key, encoded)
+}
+
+// isRepeat reports whether a record says too little that is new to be worth a publish.
+func isRepeat(r, saved ipns.Record) bool {
+	isSame := r.Sequence == saved.Sequence && r.Value == saved.Value && (r.TTL == saved.TTL || r.TTL == kubosTTL)
+	gain := r.Expires.Sub(saved.Expires)
+	return isSame && gain >= 0 && gain < time.Until(r.Expires)/renewalShare
 }

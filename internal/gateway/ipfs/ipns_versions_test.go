@@ -56,7 +56,7 @@ func (n *namedNet) find(node int) (string, error) {
 func TestANameKeepsItsSavedRecordAtANodeWhoseUpdateIsWaiting(t *testing.T) {
 	n := newNamedNet(t)
 	withhold := func(string) (string, error) { return "a hidden program", egress.ErrWithheld }
-	err := Embedded(n.nodes[1]).publishName(t.Context(), peerIDOf(n.secret.Key()), []byte(n.sign(2, time.Hour)), withhold)
+	err := Embedded(n.nodes[1]).publishName(t.Context(), peerIDOf(n.secret.Key()), []byte(n.sign(2, time.Hour)), false, withhold)
 	if !errors.Is(err, egress.ErrWithheld) {
 		t.Fatal(err)
 	}

@@ -1,18 +1,11 @@
 package ipfs
 
 import (
-	"encoding/json"
-	"net/http"
-	"net/http/httptest"
-	"net/netip"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
-	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Two histories look alike here. In both, Kubo has provided a file for a day, and the node has been off for longer.
@@ -46,23 +39,24 @@ func TestAStartAsksTheAttachedKuboForWhatItHasAddedMeanwhile(t *testing.T) {
 	}
 }
 
-// Kubo's RPC API has no command that gives a record which Kubo has failed to put. This one would answer any.
-func TestANameThatKuboPublishedWhileItsNodeWasOffIsAskedFor(t *testing.T) {
-	rt := newRouter(t, &fakeNode{})
-	var rounds, names atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch command := strings.TrimPrefix(r.URL.Path, "/api/v0/"); {
-		case command == "routing/reprovide":
-			rounds.Add(1)
-		case command == "routing/get", strings.HasPrefix(command, "name/"):
-			names.Add(1)
+func TestKubosRepeatOfANameIsPublishedOnlyIfItHasNews(t *testing.T) {
+	n := newNamedNet(t)
+	rt, open := Embedded(n.nodes[0]), func(string) (string, error) { return "", nil }
+	for _, step := range []struct {
+		sequence uint64
+		lifetime time.Duration
+		isNews   bool
+	}{{1, time.Hour + NamesPeriod, false}, {1, 2 * time.Hour, true}, {2, 2 * time.Hour, true}} {
+		// A record that can be found may have yet to be saved.
+		for rt.leases.SavedName(n.secret.Key()).Value == "" {
+			time.Sleep(10 * time.Millisecond)
 		}
-		json.NewEncoder(w).Encode(map[string]any{"ID": kubo, "Keys": []any{map[string]any{"Name": "self", "Id": kubo}}})
-	}))
-	defer server.Close()
-	rt.attached.kubo = Kubo{ID: kubo, API: netip.MustParseAddrPort(server.Listener.Addr().String())}
-	if rt.CatchUp(t.Context()); rounds.Load() == 0 {
-		t.Fatal("Kubo has not been reached")
+		repeat := n.sign(step.sequence, step.lifetime)
+		if err := rt.publishName(t.Context(), peerIDOf(n.secret.Key()), []byte(repeat), true, open); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := n.find(1); err != nil || (got == repeat) != step.isNews {
+			t.Errorf("%+v is found: %t, %v", step, got == repeat, err)
+		}
 	}
-	knownbug.Shows(t, "name-missed-at-restart", names.Load() == 0, "a start does nothing about Kubo's names")
 }

@@ -81,6 +81,19 @@ func (t *Table) SourceOfName(name identity.Key) (source string) {
 	return source
 }
 
+// SavedName returns the IPNS record of a name's lease, if its program has given that since the start and it is saved.
+func (t *Table) SavedName(name identity.Key) (saved ipns.Record) {
+	key := record.NameOf(name)
+	t.use(func(b ledger.Book, now time.Time) {
+		word := b.Row(key).Word(record.Router)
+		isLive := len(word.Offers) > 0 && word.Offers[0].Live(now)
+		if isLive && word.Fresh() && b.Settled(key) {
+			saved = ipns.Reread(name, record.ValueIn(word.Offers[0].Addresses))
+		}
+	})
+	return saved
+}
+
 // CheckNewer fails with [lanternway.ErrSuperseded] if readers would prefer a rival IPNS record. The signatures of both
 // must be known to be good.
 func CheckNewer(name identity.Key, encoded, rival string) error {
