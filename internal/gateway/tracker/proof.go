@@ -50,8 +50,9 @@ type manner struct {
 	// sampled is when it was last asked about a torrent that it had a lease for already, under sampling.
 	sampled  time.Time
 	sampling sync.Mutex
-	// timedOut is when it was last given up on, and contradicted when a handshake last spoke against an announce.
-	timedOut, contradicted atomic.Int64
+	// timedOut is when it was last given up on over a start, and unasked over a stop, which takes only one time-out.
+	// contradicted is when a handshake last spoke against an announce.
+	timedOut, unasked, contradicted atomic.Int64
 }
 
 func isRecent(at *atomic.Int64) bool { return time.Since(time.UnixMilli(at.Load())) < mannerTime }
@@ -92,9 +93,9 @@ func (r *room) question(ctx context.Context, client netip.AddrPort) (m *manner, 
 func (m *manner) answers(ask func(context.Context) bool) (yes bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), proofTime)
 	defer cancel()
-	yes = !isRecent(&m.timedOut) && ask(ctx)
+	yes = !isRecent(&m.timedOut) && !isRecent(&m.unasked) && ask(ctx)
 	if ctx.Err() != nil {
-		m.timedOut.Store(time.Now().UnixMilli())
+		m.unasked.Store(time.Now().UnixMilli())
 	}
 	return yes
 }

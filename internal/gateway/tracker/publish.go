@@ -87,9 +87,9 @@ func (t *Tracker) publish(ctx context.Context, a announce, call egress.Call) (in
 	return interval, cmp.Or(withheld, err)
 }
 
-// start is hold for a client that has no lease yet. libtorrent stays away for minutes whatever it is asked, so if it
-// has not answered a handshake in time, the node tries again until the given time. After a refusal it tries once more,
-// since a torrent that is paused and resumed during its announce makes no other.
+// start is hold for a client that has no lease yet. It may stay away for minutes, so if it has not answered a
+// handshake in time, the node tries again until the given time. After a refusal it tries once more, since libtorrent
+// makes no other announce for a torrent that is paused and resumed during this one.
 func (t *Tracker) start(
 	ctx context.Context, a announce, c door.Caller, l lease.Lease, until time.Time,
 ) (_ time.Duration, err error) {
@@ -98,7 +98,7 @@ func (t *Tracker) start(
 		return t.hold(ctx, a, l)
 	}
 	t.Refusals.Note(err, a.key())
-	if slices.Contains(onLibtorrent, a.program) && time.Now().Before(until) {
+	if time.Now().Before(until) {
 		if !errors.Is(err, errUnproven) {
 			until = time.Now()
 		}

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -110,6 +111,7 @@ func (t *Tracker) carryOn(h lease.Held, failed time.Time) {
 // ask finds out whether the client of a lease runs its torrent. Unless it is to insist, a first refusal will do.
 func (r *room) ask(h lease.Held, insist bool) finding {
 	ctx := context.Background()
+	h.At = whereToAsk(h)
 	a, _ := announceOf(h)
 	defer r.awaitReview(a)()
 	m := r.manners.at(a.at)
@@ -134,6 +136,21 @@ func (r *room) ask(h lease.Held, insist bool) finding {
 		return shakes(triesFor(a))
 	}
 	return found
+}
+
+// whereToAsk returns the address of a lease's client on loopback, if it listens there too. It can then be called from
+// many addresses, as it was for its first handshake.
+func whereToAsk(h lease.Held) netip.AddrPort {
+	if h.At.Addr().IsLoopback() || h.Client != portOf(h.Client) {
+		return h.At
+	}
+	all, onLoopback := door.Listeners(), netip.AddrPortFrom(ipv4Loopback, h.At.Port())
+	own := slices.IndexFunc(all, func(l door.Socket) bool { return l.At == h.At })
+	isItsToo := func(l door.Socket) bool { return l.At == onLoopback && door.CallerAt(all[own]).Owns(l) }
+	if own >= 0 && slices.ContainsFunc(all, isItsToo) {
+		return onLoopback
+	}
+	return h.At
 }
 
 // awaitReview waits until a's client may be asked, and returns what ends that. Announces that wait for their handshakes

@@ -182,3 +182,32 @@ func TestABitfieldIsASeedsOnlyWithoutAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopWhoseCheckTimesOutCostsNoOtherTorrent(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		tracker.room.serves = func(ctx context.Context, _ netip.AddrPort, _ string) bool { <-ctx.Done(); return false }
+		seed(tracker, 0, 6881, "User-Agent", "Transmission/3.00")
+		get(tracker, fmt.Sprintf("info_hash=%020d&port=6881&event=stopped", 0), "User-Agent", "Transmission/3.00")
+		if !seed(tracker, 1, 6881, "User-Agent", "Transmission/3.00") {
+			t.Error("the next torrent is not published")
+		}
+	})
+}
+
+func TestEveryClientsStartIsTriedAgainAfterATimeOut(t *testing.T) {
+	for _, agent := range []string{"Transmission/3.00", "rtorrent/0.9.8"} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			wakes := time.Now().Add(time.Minute)
+			tracker.room.has = func(ctx context.Context, _ netip.AddrPort, _ string) bool {
+				if time.Now().Before(wakes) {
+					<-ctx.Done()
+				}
+				return ctx.Err() == nil
+			}
+			get(tracker, started, "User-Agent", agent)
+			if time.Sleep(3 * time.Minute); leased(tracker) != 1 {
+				t.Errorf("%s's torrent is not published", agent)
+			}
+		})
+	}
+}

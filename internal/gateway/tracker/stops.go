@@ -147,6 +147,7 @@ func (t *Tracker) heedStop(request timed, a announce) error {
 func (t *Tracker) isSeenToRun(request timed, h lease.Held) bool {
 	ctx, cancel := request.by(turnWait)
 	defer cancel()
+	h.At = whereToAsk(h)
 	a, _ := announceOf(h)
 	has, _ := t.room.prove(ctx, a, door.Caller{}, 1)
 	return has
