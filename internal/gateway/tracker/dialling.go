@@ -16,6 +16,9 @@ const (
 	// queueTime is the same for a client with a thousand other peers to try, at 30 dials a second. A peer that needs an
 	// introduction cannot be given so long, since it must be dialled at each one.
 	queueTime = 100 * time.Second
+	// lateFallbackTime is the same for a peer that has failed before. libtorrent hurries only two dials for each peer, and
+	// otherwise waits a minute, and one more for each failure.
+	lateFallbackTime = 3*time.Minute + fallbackTime
 	// maxDialling is how many dials are remembered at least.
 	maxDialling = 2 * maxWatched * maxPeers
 )
@@ -59,8 +62,12 @@ func (d *dialling) claim(a announce, s swarm) (due []netip.AddrPort) {
 				d.began.Put(thisVersion, time.Now())
 			}
 		default:
+			began := time.Now()
+			if _, isAgain := d.began.Get(anyVersion); isAgain {
+				began = began.Add(lateFallbackTime - queueTime)
+			}
 			d.began.Put(anyVersion, time.Now())
-			d.began.Put(thisVersion, time.Now())
+			d.began.Put(thisVersion, began)
 			due = append(due, peer)
 		}
 	}

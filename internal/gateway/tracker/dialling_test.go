@@ -97,3 +97,24 @@ func TestADownloadThatEndsGetsFewDownloadersWhileAnotherWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestLibtorrentIsLeftToTryTCPAtASeederThatHasComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var node fakeNode
+		node.knows(1, "/ip4/192.0.2.2/tcp/6881")
+		d, a := newDialling(), announce{program: "qbittorrent", hash: "hash", torrent: "key"}
+		s := swarmOf(node.answer.Records)
+		s.peers, s.seeders[0].Reach = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.2:6881")}, lanternway.Direct
+		for i, step := range []struct {
+			after time.Duration
+			seq   uint64
+			named bool
+		}{{0, 1, true}, {time.Minute, 2, true}, {3 * time.Minute, 2, false}, {watchPeriod, 2, true}} {
+			time.Sleep(step.after)
+			s.seeders[0].Seq = step.seq
+			if due := d.claim(a, s); (len(due) > 0) != step.named {
+				t.Errorf("in step %d the client is told of %v", i, due)
+			}
+		}
+	})
+}

@@ -1,11 +1,8 @@
 package tracker
 
 import (
-	"slices"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
@@ -26,7 +23,9 @@ func (t *Tracker) resume() {
 		a.event, a.want, a.downloading, a.starved = "started", maxPeers, true, true
 		t.starved.update(a)
 	}
-	time.AfterFunc(loadTime, t.reviewAll)
+	// A torrent may have been stopped while the node was off, and only Transmission repeats a stop that has failed.
+	isUnheard := func(h lease.Held) bool { return h.Place == 0 } // A place is kept only in memory.
+	time.AfterFunc(loadTime, func() { t.reviewAll(isUnheard) })
 }
 
 // announceOf returns who has announced a lease, if that client can be called.
@@ -36,28 +35,4 @@ func announceOf(h lease.Held) (_ announce, ok bool) {
 		hash: hashOf(h.Key), torrent: hashOf(h.Key), port: uint16(port), client: h.Client, program: h.Program,
 		at: h.At, place: h.Place, isShaken: h.Shaken,
 	}, err == nil && h.At.IsValid()
-}
-
-// reviewAll asks about every lease that has not been announced since the start. Its torrent may have been stopped while
-// the node was off, and only Transmission repeats a stop that has failed.
-func (t *Tracker) reviewAll() {
-	byClient := map[string][]announce{}
-	for _, h := range slices.Concat(t.leases.ByKey(lease.Tracker)...) {
-		isHeard := h.Place > 0 // A place is kept only in memory.
-		if a, ok := announceOf(h); ok && !isHeard && a.isFromClient() {
-			byClient[a.client] = append(byClient[a.client], a)
-		}
-	}
-	for _, all := range byClient {
-		go func() {
-			var some errgroup.Group
-			some.SetLimit(maxReviews)
-			for _, a := range all {
-				some.Go(func() error {
-					t.review(inquiry{announce: a, since: time.Now()})
-					return nil
-				})
-			}
-		}()
-	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
@@ -50,9 +52,33 @@ func (t *Tracker) followUp(a announce, mayMissStop bool) {
 	if !ok || h.Place != a.place {
 		return
 	}
+	t.expectExit(h)
 	t.leases.NoteAnswer(h, !a.isUnanswered)
 	if a.isFromClient() && (mayMissStop || a.isUnanswered) {
 		t.reviewLater(inquiry{announce: a, since: time.Now()}, readTime)
+	}
+}
+
+// reviewAll asks about the leases that are in doubt. A slow client holds up only its own.
+func (t *Tracker) reviewAll(isInDoubt func(lease.Held) bool) {
+	byClient := map[string][]announce{}
+	for _, h := range slices.Concat(t.leases.ByKey(lease.Tracker)...) {
+		a, ok := announceOf(h)
+		if ok && a.isFromClient() && isInDoubt(h) {
+			byClient[a.client] = append(byClient[a.client], a)
+		}
+	}
+	for _, all := range byClient {
+		go func() {
+			var some errgroup.Group
+			some.SetLimit(maxReviews)
+			for _, a := range all {
+				some.Go(func() error {
+					t.review(inquiry{announce: a, since: time.Now()})
+					return nil
+				})
+			}
+		}()
 	}
 }
 
@@ -74,6 +100,7 @@ func (t *Tracker) review(q inquiry) {
 		return
 	case found == running:
 		q.unclear = 0
+		t.expectExit(h)
 		t.carryOn(h, q.since)
 	default:
 		q.unclear++

@@ -211,3 +211,18 @@ func TestEveryClientsStartIsTriedAgainAfterATimeOut(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTorrentsOfAClientThatQuitsWithoutAWordAreWithdrawn(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		runs := switchable(tracker)
+		tracker.isGone = func(context.Context, netip.AddrPort) bool { return !runs.Load() }
+		get(tracker, started, "User-Agent", "aria2/1.36")
+		if time.Sleep(10 * time.Minute); leased(tracker) != 1 {
+			t.Fatal("the torrent is not published")
+		}
+		runs.Store(false)
+		if time.Sleep(time.Minute); leased(tracker) > 0 {
+			t.Error("it is still published")
+		}
+	})
+}

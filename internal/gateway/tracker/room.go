@@ -225,7 +225,7 @@ func (t *Tracker) end(key lanternway.Key, client string, place uint64) {
 func refuses(ctx context.Context, at netip.AddrPort) bool {
 	ctx, cancel := context.WithTimeout(ctx, proofTime)
 	defer cancel()
-	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, at)
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", anySource(at), at)
 	if err == nil {
 		conn.Close()
 	}
