@@ -45,8 +45,8 @@ var ipv4Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // A manner is how a client has answered handshakes. The times are in Unix milliseconds.
 type manner struct {
-	// hasShaken says that it has for some torrent, and the others that it has without encryption or without TCP.
-	hasShaken, hasShakenInClear, hasShakenByUTP atomic.Bool
+	// hasShaken says that it has for some torrent, and the others in which ways.
+	hasShaken, hasShakenInClear, hasShakenByUTP, hasShakenByTCP atomic.Bool
 	// sampled is when it was last asked about a torrent that it had a lease for already, under sampling.
 	sampled  time.Time
 	sampling sync.Mutex
@@ -73,15 +73,15 @@ func (ms *manners) at(client netip.AddrPort) *manner {
 	return m
 }
 
-// question waits for a client's turn, and returns nil if it is not to be asked. Transmission is slow over each
-// handshake, so most of a burst of stops goes unasked, unless the client has lately contradicted an announce.
-func (r *room) question(ctx context.Context, client netip.AddrPort) (m *manner, done func()) {
-	m = r.manners.at(client)
+// question waits for a lane, and returns nil if the client is not to be asked. Transmission is slow over each
+// handshake, so some of a burst of stops may go unasked, unless the client has lately contradicted an announce.
+func (r *room) question(ctx context.Context, a announce) (m *manner, done func()) {
+	m = r.manners.at(a.at)
 	soon, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
-	done, ok := r.takeTurn(soon, client)
+	done, ok := r.takeLane(soon, a)
 	if !ok && isRecent(&m.contradicted) {
-		done, ok = r.takeTurn(ctx, client)
+		done, ok = r.takeLane(ctx, a)
 	}
 	if !ok {
 		return nil, func() {}
@@ -127,7 +127,7 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 		has = t.hasLease(a) // Another announce may have been proven meanwhile.
 		if !has {
 			has, isAnswer = t.room.prove(ctx, a, caller, triesFor(a))
-			isShaken = has && !m.hasShakenByUTP.Load()
+			isShaken = has && m.hasShakenByTCP.Load()
 		}
 		done()
 	}
@@ -220,6 +220,7 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller, tries 
 			has = r.hasInClear(soon, a.at, a.hash)
 			m.hasShakenInClear.CompareAndSwap(false, has)
 		}
+		m.hasShakenByTCP.CompareAndSwap(false, has)
 		mayRefuseTCP := try < handshakeTries || m.hasShakenByUTP.Load()
 		if !has && mayRefuseTCP && !slices.Contains(withoutUTP, a.program) {
 			has = r.hasByUTP(soon, a.at, a.hash)
@@ -290,13 +291,17 @@ func (t *Tracker) disprovesStop(ctx context.Context, a announce) bool {
 }
 
 func (r *room) isServed(ctx context.Context, h lease.Held) bool {
-	m, done := r.question(ctx, h.At)
+	h.At = whereToAsk(h)
+	a, _ := announceOf(h)
+	m, done := r.question(ctx, a)
 	defer done()
 	if m == nil || !m.answers(func(ctx context.Context) bool { return r.serves(ctx, h.At, hashOf(h.Key)) }) {
 		return false
 	}
 	m.contradicted.Store(time.Now().UnixMilli())
-	time.Sleep(clearTime)
+	if !canSpread(h.At) {
+		time.Sleep(clearTime)
+	}
 	return true
 }
 
@@ -305,6 +310,6 @@ func (r *room) isServed(ctx context.Context, h lease.Held) bool {
 func servesTorrent(ctx context.Context, client netip.AddrPort, hash string) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, err := greet(ctx, client, hash)
+	_, err := greet(ctx, anySource(client), client, hash)
 	return err == nil
 }

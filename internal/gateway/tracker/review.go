@@ -92,6 +92,7 @@ func (t *Tracker) review(q inquiry) {
 	if !ok || h.Place > q.place || !h.At.IsValid() {
 		return
 	}
+	isFollowedAlready := q.event == "stopped" && (h.Unanswered || h.Mute)
 	// After a failure, a client that runs the torrent is soon back by itself. So a mistake would not last.
 	comesBack := h.Unanswered && !h.Mute && (h.Partial || !slices.Contains(onLibtorrent, h.Program))
 	switch found := t.room.ask(h, true); {
@@ -101,35 +102,47 @@ func (t *Tracker) review(q inquiry) {
 	case found == running:
 		q.unclear = 0
 		t.expectExit(h)
-		t.carryOn(h, q.since)
+		t.carryOn(h, q)
+		h, _ = t.leaseOf(q.announce)
 	default:
 		q.unclear++
 	}
 	switch {
 	case q.unclear > 0 && q.unclear < maxUnclear:
 		t.reviewLater(q, readTime<<(q.unclear-1))
-	case h.Unanswered:
+	case (h.Unanswered || h.Mute) && !isFollowedAlready:
+		q.event = ""
 		t.reviewLater(q, minInterval)
 	}
 }
 
-// carryOn renews the lease of a torrent that runs, if its client has had no answer and stays away for longer than that.
-func (t *Tracker) carryOn(h lease.Held, failed time.Time) {
-	if !h.Unanswered {
-		return
-	}
+// carryOn renews the lease of a torrent that runs, if its client stays away for longer than that lasts.
+func (t *Tracker) carryOn(h lease.Held, q inquiry) {
+	ctx := context.Background()
 	h.Slack = h.Lifetime - t.lifetime/2
 	switch {
+	// When Transmission repeats a stop that has failed, it drops the start that was to follow, and announces no more.
+	case h.Program == transmission && (q.event == "stopped" || h.Mute):
+		if !t.room.isServed(ctx, h) {
+			if !h.Mute {
+				t.stop(h.Key, h.Client, q.place)
+			}
+			return
+		}
+		h.Mute = h.Public
+		t.leases.Renew(h)
 	case h.Mute:
 		t.leases.Renew(h)
+	case !h.Unanswered:
 	case slices.Contains(onLibtorrent, h.Program):
-		if h.Lifetime != restoredLifetime && time.Since(failed) < libtorrentBackOff-t.lifetime/2 {
+		if h.Lifetime != restoredLifetime && time.Since(q.since) < libtorrentBackOff-t.lifetime/2 {
 			t.leases.Renew(h)
 		}
 	// When a download ends, rtorrent drops its timer, and calls only trackers that have given it an answer.
 	case h.Program == "rtorrent" && h.Partial && h.Public:
+		defer t.room.awaitReview(announce{at: h.At, program: h.Program})()
 		h.Partial, h.Mute = false, true
-		if t.hasAll(context.Background(), h.At, hashOf(h.Key)) && t.leases.Renew(h) {
+		if t.hasAll(ctx, h.At, hashOf(h.Key)) && t.leases.Renew(h) {
 			t.starved.end(hashOf(h.Key), h.Client)
 		}
 	}

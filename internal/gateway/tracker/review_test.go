@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway"
+	"github.com/lanternway/lanternway/internal/gateway/egress"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
@@ -225,4 +226,77 @@ func TestTheTorrentsOfAClientThatQuitsWithoutAWordAreWithdrawn(t *testing.T) {
 			t.Error("it is still published")
 		}
 	})
+}
+
+func TestATorrentWhoseStartTransmissionHasDroppedIsPublishedForJustAsLongAsItRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		servesFor, after time.Duration
+		want             int
+	}{
+		"it goes on":                   {24 * time.Hour, 3 * lifetime, 1},
+		"its stop takes a while":       {time.Second, time.Minute, 0},
+		"it is paused, and that fails": {time.Hour, time.Hour + lifetime, 0},
+	} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			runs, ends := switchable(tracker), time.Now().Add(c.servesFor)
+			tracker.room.serves = func(context.Context, netip.AddrPort, string) bool { return time.Now().Before(ends) }
+			get(tracker, started, "User-Agent", "Transmission/3.00")
+			get(tracker, stop, "User-Agent", "Transmission/3.00")
+			if time.Sleep(c.after); leased(tracker) != c.want {
+				t.Errorf("%s, and it has %d leases", name, leased(tracker))
+			}
+			runs.Store(false)
+		})
+	}
+}
+
+func TestLibtorrentIsMadeToAnnounceARunningTorrentWhoseLeaseHadEndedBeforeItsStop(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		if got := get(tracker, stop, "User-Agent", qBittorrent).Body.String(); !strings.Contains(got, "8:intervali1e") {
+			t.Errorf("its stop gets %q", got)
+		}
+	})
+}
+
+func TestABurstOfTransmissionsStopsIsCheckedSideBySide(t *testing.T) {
+	roomStory(t, func(t *testing.T, tracker *Tracker) {
+		const seeds = 200
+		tracker.room.serves = func(_ context.Context, _ netip.AddrPort, hash string) bool {
+			time.Sleep(time.Second)
+			return hash == hashOf(numbered(0))
+		}
+		tell := func(torrent int, event string) {
+			query := fmt.Sprintf("info_hash=%020d&port=6881&numwant=0&event=%s", torrent, event)
+			get(tracker, query, "User-Agent", "Transmission/3.00", "From", onLoopback)
+		}
+		for torrent := range seeds {
+			tell(torrent, "")
+		}
+		tell(0, "stopped") // From now on, each stop waits for its check.
+		for torrent := 1; torrent < seeds; torrent++ {
+			go tell(torrent, "stopped")
+		}
+		if time.Sleep(10 * time.Second); leased(tracker) != 1 {
+			t.Errorf("there are %d leases", leased(tracker))
+		}
+		tracker.Release(t.Context(), []lanternway.Key{numbered(0)}, transmission, 6881)
+	})
+}
+
+// A stoppingGate stands for a node that is closed while it has an announce in hand.
+type stoppingGate struct{ openGate }
+
+func (stoppingGate) Admit(context.Context, egress.Call) (string, error) {
+	return "", lanternway.ErrClosed
+}
+
+func TestAnAnnounceThatAStoppingNodeDropsIsAnsweredWithAFailure(t *testing.T) {
+	for _, agent := range []string{qBittorrent, "Transmission/3.00"} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			tracker.gate = stoppingGate{}
+			if got := get(tracker, started, "User-Agent", agent).Body.String(); !strings.Contains(got, "failure reason") {
+				t.Errorf("%s gets %q", agent, got)
+			}
+		})
+	}
 }

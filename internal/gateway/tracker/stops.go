@@ -101,7 +101,10 @@ func (t *Tracker) takeStop(request timed, a announce, hasHungUp func() bool) err
 	}
 	h, had := t.stops.keep(a, t.leaseOf)
 	runs := make(chan bool, 1)
-	go func() { runs <- had && t.isSeenToRun(request, h) }()
+	if !had { // A review may have ended the lease while the stop waited in the client's queue.
+		h = lease.Held{Key: a.key(), Lease: t.leaseFor(a)}
+	}
+	go func() { runs <- h.At.IsValid() && t.isSeenToRun(request, h) }()
 	err := t.heedStop(request, a)
 	switch {
 	case err != nil:
@@ -137,7 +140,11 @@ func (t *Tracker) heedStop(request timed, a announce) error {
 		t.Refusals.Note(nil, a.key())
 		return 0, t.leases.Sync(ctx)
 	})
-	if _, err := stop.await(request, answerBy); isBelieved.Load() {
+	_, err := stop.await(request, answerBy)
+	if wasPaused := time.Since(request.arrived) > answerBy+time.Second; wasPaused {
+		_, err = stop.await(timed{request, time.Now()}, turnWait) // The disk has yet to have its chance.
+	}
+	if isBelieved.Load() {
 		return err
 	}
 	return nil
@@ -160,7 +167,7 @@ func (t *Tracker) restore(stop announce, h lease.Held) {
 	}
 	h.Lifetime, h.Slack = restoredLifetime, 0
 	if _, _, err := t.leases.Hold(h.Key, h.Lease); err == nil {
-		stop.isUnanswered = true // The client takes itself for unannounced, and would send no other stop.
+		stop.event, stop.isUnanswered = "", true // The client takes itself for unannounced, and would send no other stop.
 		t.followUp(stop, true)
 	}
 }

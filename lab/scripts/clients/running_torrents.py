@@ -1,6 +1,6 @@
 """A torrent that qBittorrent runs stays published, through its own pauses and through a restart of the node.
 
-Each story has a machine of its own, and --story=NAME plays only that one. "tier" is played only if it is named.
+Each story has a machine of its own, and --story=NAME plays only that one.
 --control leaves out the condition that a story's first sentence ends with.
 """
 
@@ -33,8 +33,7 @@ class OtherTracker(BaseHTTPRequestHandler):
 
 
 def tier(machine, is_found, control):
-    """A resumed torrent is published again, also if another tracker comes after the node's in its tier. That is a
-    known bug."""
+    """A resumed torrent is published again, also if another tracker comes after the node's in its tier."""
     enter(machine)
     other = ThreadingHTTPServer(("", 6969), OtherTracker)
     threading.Thread(target=other.serve_forever, daemon=True).start()
@@ -68,10 +67,10 @@ def leech(machine, torrent, number):
         time.sleep(1)
 
 
-def busy(machine, is_found, control):
+def busy(machine, is_found, control, *settings):
     """A restart of the node withdraws no running torrent, also if the client has all the connections that it takes."""
     enter(machine)
-    client = QBittorrent(machine, "MaxConnections=20")
+    client = QBittorrent(machine, "MaxConnections=20", *settings)
     popular, quiet = Torrent(machine, "popular"), Torrent(machine, "quiet")
     client.add(popular)
     wait(lambda: is_found(popular), 60, "the torrent to be found")
@@ -85,29 +84,45 @@ def busy(machine, is_found, control):
     return holds(lambda: not is_found(popular), 75, 1) and "a running seed has been withdrawn"
 
 
-def paused(machine, is_found, control):
+def busy_without_utp(*story):
+    return busy(*story, "BTProtocol=TCP")
+
+
+def paused(machine, is_found, control, *settings, keeps_one=True):
     """A torrent is withdrawn if it is paused or removed, also if the node is off at that time."""
-    client = QBittorrent(machine)
+    client = QBittorrent(machine, *settings)
     kept, resting, removed = (Torrent(machine, name) for name in ("kept", "resting", "removed"))
     for torrent in kept, resting, removed:
         client.add(torrent)
         wait(lambda: is_found(torrent), 60, "the torrent to be found")
+    if keeps_one:  # A client with a peer may be full, and has to show that it is not.
+        enter(machine)
+        threading.Thread(target=leech, args=(machine, kept, 1), daemon=True).start()
     time.sleep(5)
     if not control:
         machine.node.stop()
-    client.call("torrents/pause", hashes=resting.hash)
+    client.call("torrents/pause", hashes=resting.hash if keeps_one else "all")
     client.call("torrents/delete", hashes=removed.hash, deleteFiles="false")
     time.sleep(3)
     if not control:
         machine.node.start().ready()
     holds(lambda: not is_found(resting) and not is_found(removed), 90, 1)
+    time.sleep(3)
     found = [torrent.name for torrent in (kept, resting, removed) if is_found(torrent)]
-    return found != ["kept"] and f"these are found: {found}"
+    return found != ["kept"] * keeps_one and f"these are found: {found}"
+
+
+def paused_without_utp(*story):
+    return paused(*story, "BTProtocol=TCP")
+
+
+def all_paused(*story):
+    return paused(*story, keeps_one=False)
 
 
 def main(net, control):
-    stories = [busy, paused]
-    stories = [s for s in [*stories, tier] if s.__name__ == option("story", "")] or stories
+    stories = [busy, busy_without_utp, paused, paused_without_utp, all_paused, tier]
+    stories = [s for s in stories if s.__name__ == option("story", "")] or stories
     net.versions = lambda i: "4"
     nodes = net.grow(10 + len(stories))
     net.settle()

@@ -93,12 +93,16 @@ def bencode(value: Any) -> bytes:
 
 
 class Torrent:
-    """One file of one piece, with the machine's tracker. A seed's file is on the machine."""
+    """One file of one piece, with the machine's tracker. A seed's file is on the machine.
 
-    def __init__(self, machine: Machine, name: str, seed: bool = True, hybrid: bool = False):
+    A private one has another tracker, at which nobody listens."""
+
+    def __init__(self, machine: Machine, name: str, seed: bool = True, hybrid: bool = False, private: bool = False):
         self.name, content = name, os.urandom(PIECE)
         info: Json = {"name": name, "piece length": PIECE, "length": PIECE, "pieces": hashlib.sha1(content).digest()}
         torrent: Json = {"info": info, "announce": machine.tracker}
+        if private:
+            info["private"], torrent["announce"] = 1, "http://127.0.0.1:9/private/announce"
         if hybrid:
             leaves = b"".join(hashlib.sha256(half).digest() for half in (content[: PIECE // 2], content[PIECE // 2 :]))
             file = {"length": PIECE, "pieces root": hashlib.sha256(leaves).digest()}
@@ -118,10 +122,10 @@ def aria2(machine: Machine, what: str, port: int, *flags: str) -> subprocess.Pop
     return machine.start("aria2c", *words, f"--listen-port={port}", f"--dir={machine.files}", *flags, what)
 
 
-def rtorrent(machine: Machine, torrent: Torrent, port: int, *settings: str) -> subprocess.Popen[bytes]:
+def rtorrent(machine: Machine, torrent: Torrent | None, port: int, *settings: str) -> subprocess.Popen[bytes]:
     lines = ["system.daemon.set = true", "dht.mode.set = disable", "protocol.pex.set = no", *settings]
     lines += [f"network.port_range.set = {port}-{port}", f"directory.default.set = {machine.files}"]
-    lines += [f'schedule2 = load, 1, 0, "load.start={torrent.file}"\n']
+    lines += [f'schedule2 = load, 1, 0, "load.start={torrent.file}"\n' if torrent else ""]
     return machine.start("rtorrent", "-n", "-o", "import=" + machine.write(f"rtorrent{port}.rc", "\n".join(lines)))
 
 
