@@ -77,10 +77,9 @@ func TestATorrentThatIsRemovedWhileTheNodeRestartsIsWithdrawn(t *testing.T) {
 				}
 			}
 			isKept := func(hash string) bool { return hash == hashOf(numbered(kept)) }
-			after := newWithoutResuming(node, before.leases, openGate{})
+			after := withoutSockets(node, before.leases)
 			after.room.has = func(_ context.Context, _ netip.AddrPort, hash string) bool { return c.shakes && isKept(hash) }
 			after.room.disowns = func(_ context.Context, _ netip.AddrPort, hash string) bool { return c.disowns && !isKept(hash) }
-			after.room.hasInClear, after.room.hasByUTP, after.isGone = before.room.hasInClear, before.room.hasByUTP, before.isGone
 			after.resume()
 			time.Sleep(2 * minInterval)
 			if got := len(after.leases.ByKey(lease.Tracker)); got != c.want || clientsOn(after, kept) == "" {

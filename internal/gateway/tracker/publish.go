@@ -99,6 +99,7 @@ func (t *Tracker) start(
 	}
 	t.Refusals.Note(err, a.key())
 	if time.Now().Before(until) {
+		t.expectStop(lease.Held{Key: a.key(), Lease: l})
 		if !errors.Is(err, errUnproven) {
 			until = time.Now()
 		}

@@ -97,6 +97,7 @@ func (t *Tracker) review(q inquiry) {
 	comesBack := h.Unanswered && !h.Mute && (h.Partial || !slices.Contains(onLibtorrent, h.Program))
 	switch found := t.room.ask(h, true); {
 	case found == stopped, found == refused && comesBack:
+		t.expectStop(h)
 		t.stop(h.Key, h.Client, h.Place)
 		return
 	case found == running:

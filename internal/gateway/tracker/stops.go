@@ -69,7 +69,7 @@ func (s *stops) keep(a announce, current func(announce) (lease.Held, bool)) (lea
 		return h, false
 	}
 	h.Place = max(h.Place, a.place)
-	if h.Place == a.place {
+	if h.Place == a.place && s.ended[id].Place <= a.place {
 		s.ended[id] = h
 	}
 	return h, true
@@ -101,7 +101,7 @@ func (t *Tracker) takeStop(request timed, a announce, hasHungUp func() bool) err
 	}
 	h, had := t.stops.keep(a, t.leaseOf)
 	runs := make(chan bool, 1)
-	if !had { // A review may have ended the lease while the stop waited in the client's queue.
+	if !had {
 		h = lease.Held{Key: a.key(), Lease: t.leaseFor(a)}
 	}
 	go func() { runs <- h.At.IsValid() && t.isSeenToRun(request, h) }()
@@ -150,6 +150,15 @@ func (t *Tracker) heedStop(request timed, a announce) error {
 	return nil
 }
 
+// expectStop keeps a lease that the node has ended or has not begun, since libtorrent may yet send a stop that hides a
+// resume.
+func (t *Tracker) expectStop(h lease.Held) {
+	if a, _ := announceOf(h); slices.Contains(onLibtorrent, a.program) {
+		t.stops.keep(a, func(announce) (lease.Held, bool) { return h, true })
+		time.AfterFunc(changeTime, func() { t.stops.drop(a) })
+	}
+}
+
 // isSeenToRun makes one try at a handshake, and does not wait for its turn.
 func (t *Tracker) isSeenToRun(request timed, h lease.Held) bool {
 	ctx, cancel := request.by(turnWait)
@@ -161,11 +170,13 @@ func (t *Tracker) isSeenToRun(request timed, h lease.Held) bool {
 }
 
 // restore gives back the lease that a stop has ended, if the torrent runs and its client has said nothing since.
+// A magnet link may meanwhile have turned out to be private.
 func (t *Tracker) restore(stop announce, h lease.Held) {
-	if t.room.ask(h, false) != running || !t.stops.drop(stop) {
+	if !h.Public || t.room.ask(h, false) != running || !t.stops.drop(stop) {
 		return
 	}
 	h.Lifetime, h.Slack = restoredLifetime, 0
+	h.Shaken = h.Shaken || t.room.manners.at(whereToAsk(h)).hasShakenByTCP.Load()
 	if _, _, err := t.leases.Hold(h.Key, h.Lease); err == nil {
 		stop.event, stop.isUnanswered = "", true // The client takes itself for unannounced, and would send no other stop.
 		t.followUp(stop, true)

@@ -117,8 +117,7 @@ func TestADownloadWhoseAnnounceHasFailedIsFollowedAfterARestart(t *testing.T) {
 		before.leases.End(h) // Its copy is like a lease from the disk, which has no place and no review.
 		h.Place = 0
 		before.leases.Hold(numbered(1), h.Lease)
-		after := newWithoutResuming(node, before.leases, openGate{})
-		after.room.has, after.starved.introduce = before.room.has, before.starved.introduce
+		after := withoutSockets(node, before.leases)
 		after.resume()
 		if time.Sleep(time.Hour); len(after.leases.ByKey(lease.Tracker)) != 1 {
 			t.Error("its lease has run out while the client stays away")
