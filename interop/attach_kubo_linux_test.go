@@ -42,6 +42,7 @@ func kubosSettingsStayAndComeBack(t *testing.T, internet *testbed.Internet) {
 	attachKubo(t, internet, h)
 	attachKubo(t, internet, h)
 	kept["Bootstrap"] = peer
+	kept["Ipns.RepublishPeriod"] = "1m0s" // That makes up for a name which the node has missed.
 	for name, value := range kept {
 		if got := h.Run(ipfs, "config", name); !strings.Contains(got, value) || strings.Contains(got, "auto") {
 			t.Errorf("once Kubo is attached, %s is %s", name, got)

@@ -17,7 +17,7 @@ the question was how to make it speak.
 | **Failure, with an interval of 1 s** | Found again after about 17 s |
 
 The last was chosen, since it shows the user a reason. A paused torrent shows the failure as a tracker that does not work. To spare it that, the node at first shook hands
-with the client, and failed the stop only if the torrent was running. That [lost resumed torrents](bugs/leases/bt1-resume-during-a-stop.md) in three ways, so every stop of libtorrent's now fails.
+with the client, and failed the stop only if the torrent was running. That [lost resumed torrents](bugs/leases/bt1-resume-during-a-stop.md) in three ways, so for a time every stop failed. Now the node [asks again after a success](bugs/leases/x-pause-loses-a-shared-tier.md).
 
 ## rtorrent and a seeder who comes later
 

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IsAlone reports whether the program that listens at an address on this machine is known to have no peer by TCP. A peer
-// has connected to that port, or is another machine that the program has called. If the node may not look into the
-// process, every connection of its user's counts.
+// IsAlone reports whether the program that listens at an address on this machine is known to have no peer by TCP.
+// A peer has connected to that port, or is another machine that the program has called. If the node may not look into
+// the process, every connection of its user's counts.
 func IsAlone(at netip.AddrPort) bool {
 	before := shortages.Load()
 	all, known := listeners()

@@ -130,7 +130,7 @@ func (rt *Router) PublishName(ctx context.Context, name PeerID, encoded []byte) 
 type admission func(earlier string) (source string, err error)
 
 // publishName asks admit for the source. A name is usually its program's peer ID, and its record has the node's key, so
-// it would give away a program in a VPN as a provide would. repeats says that the program does so in each [NamesPeriod].
+// it would give away a program in a VPN as a provide would. repeats says that it is the attached Kubo.
 func (rt *Router) publishName(ctx context.Context, name PeerID, encoded []byte, repeats bool, admit admission) error {
 	key, ok := name.peerKey()
 	if !ok {

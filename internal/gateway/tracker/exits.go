@@ -9,9 +9,9 @@ import (
 	"github.com/lanternway/lanternway/internal/gateway/lease"
 )
 
-// A client that is killed sends no stop, and Transmission sends none when it quits. Those who are then given its address
-// spend their tries on it. So the node looks whether each client still listens, which is one connection for all of its
-// torrents.
+// A client that is killed sends no stop, and Transmission sends none when it quits. Those who are then given its
+// address spend their tries on it. So the node looks whether each client still listens, which is one connection for all
+// of its torrents.
 
 // exits has the addresses of the clients that are looked after, with when each last had a lease renewed.
 type exits struct {

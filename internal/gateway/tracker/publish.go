@@ -93,7 +93,8 @@ func (t *Tracker) publish(ctx context.Context, a announce, call egress.Call) (in
 func (t *Tracker) start(
 	ctx context.Context, a announce, c door.Caller, l lease.Lease, until time.Time,
 ) (_ time.Duration, err error) {
-	if l.Shaken, err = t.checkStart(ctx, a, c); err == nil {
+	l.Shaken, err = t.checkStart(ctx, a, c)
+	if err == nil {
 		t.stops.noteStart(a)
 		return t.hold(ctx, a, l)
 	}

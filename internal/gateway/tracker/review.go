@@ -45,8 +45,8 @@ type inquiry struct {
 	unclear int
 }
 
-// followUp takes an announce that has had its answer. A client that has had none takes itself for unannounced, and sends
-// no stop.
+// followUp takes an announce that has had its answer. A client that has had none takes itself for unannounced, and
+// sends no stop.
 func (t *Tracker) followUp(a announce, mayMissStop bool) {
 	h, ok := t.leaseOf(a)
 	if !ok || h.Place != a.place {
@@ -86,7 +86,7 @@ func (t *Tracker) reviewLater(q inquiry, wait time.Duration) {
 	time.AfterFunc(wait, func() { t.review(q) })
 }
 
-// review ends the lease of a torrent that has been stopped. It goes on asking for as long as the client would not say so.
+// review ends the lease of a torrent that has been stopped. It asks again while the client would not say so.
 func (t *Tracker) review(q inquiry) {
 	h, ok := t.leaseOf(q.announce)
 	if !ok || h.Place > q.place || !h.At.IsValid() {

@@ -16,7 +16,7 @@ failed the stop if the torrent was running. That took a failed check for proof o
 runs then announces again, and one that is paused does not.
 
 **Cost.** A paused torrent shows its tracker as not working, with the reason "the torrent is published only while it runs". A stop is one handshake cheaper.
-If another tracker shares the tier, [the client turns to that one](x-pause-loses-a-shared-tier.md).
+If another tracker shares the tier, the client turned to that one. So [this fix has been replaced](x-pause-loses-a-shared-tier.md).
 
 **Not chosen.** Closing the connection without an answer [also works](../../client-habits.md), and shows the same state with no reason.
 
