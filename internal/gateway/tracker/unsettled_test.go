@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/lanternway"
@@ -111,11 +112,12 @@ func TestADownloadWhoseAnnounceHasFailedIsFollowedAfterARestart(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, before *Tracker) {
 		node.doubts()
 		get(before, download+"&downloaded=1", "User-Agent", "qBittorrent/4.5.2")
-		before.failures.mu.Lock()
-		clear(before.failures.last) // That ends its following.
-		before.failures.mu.Unlock()
-		after := newWithoutResuming(node, before.leases, openGate{})
-		after.room.has, after.starved.introduce = before.room.has, before.starved.introduce
+		synctest.Wait()
+		h := before.leases.Downloads()[0]
+		before.leases.End(h) // Its copy is like a lease from the disk, which has no place and no review.
+		h.Place = 0
+		before.leases.Hold(numbered(1), h.Lease)
+		after := withoutSockets(node, before.leases)
 		after.resume()
 		if time.Sleep(time.Hour); len(after.leases.ByKey(lease.Tracker)) != 1 {
 			t.Error("its lease has run out while the client stays away")
