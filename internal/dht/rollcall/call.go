@@ -126,7 +126,8 @@ func (r *Roll) tell() {
 			if passed && r.stands(c) {
 				r.endSetback()
 			}
-			r.suspects = !passed
+			lowBar := c.Bar(r.size()) < ToDeny(r.size())
+			r.suspects = !passed || (r.suspects && lowBar)
 			c.done(passed)
 		}
 	}
