@@ -104,3 +104,18 @@ func TestNoKindOfReaderSaysThatThereIsNoMoreThanItsSideOfAPartitionHas(t *testin
 		})
 	}
 }
+
+func TestALightClientDoesNotCountNewcomersInPlaceOfThoseBeyondAPartition(t *testing.T) {
+	t.Parallel()
+	d := newDivide(t, 20)
+	reader := d.light(d.near[0])
+	d.split()
+	for range 6 {
+		d.add().startWith(d.near[0].contact, d.near[1].contact)
+	}
+	d.beyond[0].save(provide(0))
+	d.run(2 * time.Minute)
+	if reader.denies(content(0)) {
+		t.Error("a saved key is not found")
+	}
+}

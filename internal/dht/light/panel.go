@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -58,7 +59,8 @@ type cell struct {
 type member struct {
 	wire.Contact
 	replied bool
-	// sound says that it has all its records, and that its list is not short of its roll.
+	// sound says that it has all its records, that its list is not short of its roll, and that it has passed a roll
+	// call itself. Newcomers would otherwise fill the seats of those who are beyond a partition.
 	sound bool
 }
 
@@ -186,7 +188,9 @@ func (p *panel) ping(m *member) {
 	}
 	p.asking.Ask(m.Contact, &wire.Ping{}, p.patience(), func(reply *wire.Packet, _ bool) {
 		if pong, ok := rpc.BodyOf[*wire.Pong](reply); ok && !p.heardElsewhere(m) {
-			m.replied, m.sound = true, !pong.Forgot && !pong.Short
+			// All members are new in a network that has always been too small to save.
+			isNew := pong.New && max(p.size, p.g.linkSize()) >= record.Quorum
+			m.replied, m.sound = true, !pong.Forgot && !pong.Short && !isNew
 		}
 	})
 }
