@@ -12,7 +12,9 @@ func (e *evidence) shareHeard() float64 {
 }
 
 // IsWholeRoll reports whether so many signers are all of the members, so that a roll call could tell a writer no more.
-func (f Finder) IsWholeRoll(signers int) bool { return f.Roll != nil && float64(signers) >= f.Roll.Number() }
+func (f Finder) IsWholeRoll(signers int) bool {
+	return f.Roll != nil && float64(signers) >= f.Roll.Number()
+}
 
 // glances reports whether l is spared the roll call for a page with records, as long as nothing hints at a partition.
 func (l *Lookup) glances(share float64) bool {

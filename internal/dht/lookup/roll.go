@@ -8,8 +8,8 @@ import (
 )
 
 // This part of the verdict keeps one side of a partition from denying what the other has saved. A reader says that a
-// key has no more only if it has called the roll, and has asked the silent holders after the last pings left. A partition
-// may have healed just in time for those, and too late for earlier requests.
+// key has no more only if it has called the roll, and has asked the silent holders after the last pings left. A
+// partition may have healed just in time for those, and too late for earlier requests.
 
 // An attendance is how far a reader has come with that.
 type attendance struct {
