@@ -32,7 +32,7 @@ Bars for a quarter would be 62.5%, or 67% with a full panel's margin, and only 6
 | Where | What |
 |---|---|
 | `internal/dht/rollcall` | `bars.go` has the bars, `roll.go` rule 4, `call.go` the sharing, and `round.go` the pings and the panel |
-| `lookup/roll.go` | The reader's part, `Finder.CallRoll` for writers, and the old sample that light clients still use |
+| `lookup/roll.go` | The reader's part, and `Finder.CallRoll` for writers |
 | `publish/offer.go`, `consign/consignment.go`, `presence/divided.go` | The other callers. A check of who is online has a bar of its own, of 65% |
 | Deleted | The package `census`, the share that usually answers, the hearsay about it and about growth, and every sample that excused a member from counting |
 | `lab/rollcall` | `compare.py` makes the tables below, and two patches are the other designs. The attackers have a new behaviour, `silent` |
@@ -108,7 +108,7 @@ The price is that nothing is saved with half of the members off, or 30% beside s
 |---|---|
 | joined-side, Q8 | Cured. Their tests are ordinary ones now, and otherwise unchanged |
 | first-seconds, unseen-fall, spared-holders | Cured. Their tests saved on the smaller side, so more members are now cut off with the writer. Four of the five still show their bug with the census. `TestAPartitionOfOver64MembersThatBeginsDuringAnOutageCausesNoDenial` does not, and is weaker than it was |
-| no-list | Open for light clients. Newcomers and overloaded members now deny nothing without a roll call |
+| no-list | Cured, [for light clients too](settled.md#light-clients) |
 | newcomers-club, newcomer-witness, late-holder, unknown-successor | Still shown, before the last merge. I did not trace why the first two pass a roll call |
 
 Someone else must check the changed tests. They are in `firstseconds_test.go`, `lastcall_test.go`, `newsplit_test.go`, `listless_test.go`, `denials_test.go` and `lookup/verdict_test.go`.
@@ -156,9 +156,9 @@ The other 42 are the tests' fault by rule 1 too. Each stops at a `save` for whic
 
 ## What is not built
 
-- **Light clients** have no list, and go by their old sample. A panel from about eight homes would take some 600 packets, by arithmetic. Gateways, shards and readers of caches use the roll call, but have no test of it.
-- **"Settled" takes no roll call.** A reader on a small side still returns an old version as settled, and a withdrawal is called saved without one.
-- **A spot check** repeats a whole page for up to 10 s without a roll call, and a cache's page may be half a minute old.
+[settled.md](settled.md) has what was built since for light clients, spot checks, settled records and withdrawals.
+
+- **A cache's page** may be half a minute old, and still have no cursor.
 - **A renewal of a saved version** counts as saved on a small side until its list is short, which takes 12 minutes or more.
 - **Rule 5 ends when the repairer says** that the member has caught up. It does not ask for copies from a roll call's worth of members who kept their disks.
 - **Reuse of a recent roll call** was not tried. At one lookup a minute for each device it would hardly ever apply.

@@ -11,3 +11,5 @@ This was the open bug `no-list`.
 **Fix.** It calls the roll through a panel of cells of the key space, in `internal/dht/light/panel.go`. The old sample is deleted. [settled.md](../../settled.md#light-clients) has the options and the cost.
 
 **Tests.** `TestALightClientDeniesNothingThatIsSavedBeyondAPartition` was expected to fail, and now passes. `TestNoKindOfReaderSaysThatThereIsNoMoreThanItsSideOfAPartitionHas` has four more cases.
+
+**The first fix counted newcomers.** Six who had joined the smaller side of 20 members took the seats of those beyond it. A member now counts only once it has passed a roll call itself. `TestALightClientDoesNotCountNewcomersInPlaceOfThoseBeyondAPartition` shows that.

@@ -10,3 +10,6 @@
 [settled.md](../../settled.md#a-small-side-settles-nothing) has the bar's reasons, the cost, and what no bar can cure.
 
 **Test.** `TestAReaderThatIsCutOffWithFourOfTwelveDoesNotSettleAWithdrawnRecord`, for a member and a light client, before and after the far side has lapsed.
+
+**The fix caused a bug,** which a model that tested the core found by reading. A call that passed this low bar ended the peer's suspicion of a partition, so its next page of providers could be spared the roll call.
+Only a reader's or a writer's bar ends it now. `TestPassingTheBarToSettleLiftsNoSuspicionOfAPartition` shows that.
