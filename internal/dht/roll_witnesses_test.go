@@ -206,3 +206,20 @@ func TestMembersWhoHaveLostTheirDisksAreNoWitnessesWhileTheyAreBusy(t *testing.T
 		t.Errorf("with three witnesses of 12, the outcomes are %v", outcomes)
 	}
 }
+
+func TestNewcomersCountOnceThoseWhomTheyReplaceAreForgotten(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	founder := w.nodes[0]
+	kill(w.nodes[7:])
+	w.add().start()
+	newcomer := w.add().start()
+	w.run(45 * time.Minute)
+	founder.expectMissing(w.nodes[7:12]...)
+	for _, n := range w.nodes[7:12] {
+		founder.forget(n)
+	}
+	w.run(5 * time.Minute)
+	newcomer.save(provide(0))
+	w.nodes[1].save(provide(1))
+}

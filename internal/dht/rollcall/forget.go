@@ -38,7 +38,8 @@ func (r *Roll) Needed(bar Bar) int { return int(bar(r.size())) + 1 }
 func (r *Roll) Hinders() bool {
 	n := r.listed()
 	onlyTheySave := n > ToSave(n) && n <= ToSave(r.size())
-	return r.Ready() && r.Short() && (onlyTheySave || n <= ToDeny(r.size()))
+	tooFew := r.Short() && (onlyTheySave || n <= ToDeny(r.size()))
+	return r.Ready() && (tooFew || r.standing.failing) // Newcomers may have filled the list.
 }
 
 // declare lowers the roll to n, or to the size of the list if that is more.
