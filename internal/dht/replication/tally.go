@@ -238,6 +238,11 @@ func (r *Repairer) tallyAt(c census, point keyspace.Point, broadly bool) tally {
 	// After a long absence it takes a credible testimony to say "not found" in any case.
 	t.trusted = r.trusts(trustSettled) || (!t.short && 2*trustSettled > len(r.Bootstrap()))
 	t.sure = r.testimonyOf(t.sure.members, trustSure)
+	// A link that was made while the honest were off has only liars in it. A newcomer that believed them against most of
+	// its neighbours would be one more witness for those.
+	if a.whole.IsZero() && t.inherited() != noDoubt {
+		t.sure.vouched = false
+	}
 	if !r.catchUp.done || t.heard == 0 {
 		t.before = r.inheritedBefore()
 	}
