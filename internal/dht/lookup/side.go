@@ -12,6 +12,8 @@ type side struct {
 	roll float64
 	// stage is that of its call for rollcall.ToSettle, which has no stages between calling and its outcome.
 	stage stage
+	// crowded says that placed IDs could be all whom the lookup has heard, in a network that is hardly more than a home.
+	crowded bool
 }
 
 // Outnumbered reports whether l has yet to end, or has done so without hearing enough of the network.
@@ -22,7 +24,7 @@ func (e *evidence) outnumbered() bool {
 		return false
 	}
 	heard, asked := e.ownSample()
-	return !rollcall.SampleClears(heard, asked, e.size, rollcall.ToSettle(e.side.roll))
+	return e.side.crowded || !rollcall.SampleClears(heard, asked, e.size, rollcall.ToSettle(e.side.roll))
 }
 
 func (l *Lookup) ownSide() side {
@@ -33,7 +35,7 @@ func (l *Lookup) ownSide() side {
 	case l.Roll == nil:
 	// A large network's list takes longer to come than a lookup has. Its newcomer goes by the density of the home.
 	case l.Roll.Ready() || l.Size() <= fewToCall:
-		s.roll = max(l.Roll.Number(), l.Size())
+		s.roll, s.crowded = max(l.Roll.Number(), l.Size()), l.Roll.Ready() && !l.Roll.Large() && l.Roll.Crowded()
 	}
 	return s
 }

@@ -168,8 +168,7 @@ func (d *round) grow(seats int) {
 		return p
 	}
 	d.size = m.Size()
-	crowded := float64(m.Zone.Len()) > d.size*5/4
-	d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !crowded
+	d.everyone = d.size <= float64(min(2*seats, fullPanel)) && !d.r.Crowded()
 	if d.everyone {
 		for e := range m.Zone.In(keyspace.All) {
 			if c, usable := m.Contact(e); usable || e.Position == d.r.env.Self.Position {
