@@ -84,24 +84,6 @@ func TestSeedsThatCanStillFail(t *testing.T) {
 	})
 }
 
-// These are among the long seeds that the test above leaves to make soak.
-func TestClubsThatDenyWhatTheAbsentHaveSaved(t *testing.T) {
-	t.Parallel()
-	for bug, seed := range map[string]string{"newcomers-club": "soak-2083050", "newcomer-witness": "soak-2083038"} {
-		t.Run(seed, func(t *testing.T) {
-			t.Parallel()
-			r, err := Try(t.Context(), filepath.Join("testdata/unsolved", seed+".toml"), t.TempDir())
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownbug.Shows(t, bug, r.Violations.Denied > 0, "saved keys are not found")
-			if r.Violations.Denied = 0; !isClean(*r) {
-				t.Error(report.Summary(r))
-			}
-		})
-	}
-}
-
 // failsAsKnown reports whether all that went wrong in a run is either what its file is known for, or for want of a path.
 func failsAsKnown(file string, r check.Report) bool {
 	switch {

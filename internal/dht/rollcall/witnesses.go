@@ -23,6 +23,8 @@ type standing struct {
 	enrolled float64
 	// cleared is the size of its list when it last passed toJoin. It is 0 if that was not since it started or came back.
 	cleared float64
+	// admitted is when it stopped being new, if it had failed to for minutes.
+	admitted time.Time
 	// vouched says that a voucher has answered who is neither new nor short. Any other may count only a side.
 	vouched bool
 	// reviewed is the size of its list at its last try, and claimed is the roll that others then had.
@@ -54,6 +56,10 @@ func (r *Roll) Tried() bool { return r.standing.enrolled > 0 }
 
 // Ignorant reports whether the peer is not Tried, and has been told of such a network, most of which it cannot hear.
 func (r *Roll) Ignorant() bool { return !r.Tried() && r.standing.failing && r.standing.claimed > 0 }
+
+// Admitted returns when the peer first passed a call, if it had joined while most members were gone. It cannot know
+// what they had saved until then. The time is zero for any other peer.
+func (r *Roll) Admitted() time.Time { return r.standing.admitted }
 
 // NoWitness is for rpc.Endpoint, whose "busy" stands in for a Pong.
 func (r *Roll) NoWitness() bool { return r.Forgot() || r.standing.isNew }
@@ -101,6 +107,9 @@ func (r *Roll) enrol(d *round) {
 	s.enrolled = max(s.enrolled-fall, min(s.enrolled, 1))
 	if d.size < record.Quorum {
 		return
+	}
+	if s.isNew && s.pause == reviewGap {
+		s.admitted = r.env.Now()
 	}
 	// A count that had many newcomers in it could keep them from ever passing. But a few who stay new must be liars.
 	known, newcomers := d.size*float64(d.there.old)/float64(d.seats), float64(d.there.heard-d.there.old)
