@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/threat"
-	"github.com/lanternway/lanternway/internal/dht/view"
 	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/keyspace"
 	"github.com/lanternway/lanternway/internal/network"
@@ -108,11 +107,7 @@ func (k *Checker) Asked(member keyspace.Point) {
 
 // drawsFairly reports whether polls go to a fair sample of the members. Until a newcomer has its list they go to
 // whoever has answered it first, and liars are never late.
-func (k *Checker) drawsFairly() bool {
-	v := k.book.View()
-	sound := v.Trust == view.Verified || (v.Trust == view.Likely && k.book.ListsMost())
-	return k.SignsNothing || (v.Lists != view.Missing && sound)
-}
+func (k *Checker) drawsFairly() bool { return k.SignsNothing || k.book.ListsFairly() }
 
 // appendOffsets appends those of the members who have answered to an empty slice, the lowest first.
 func (c *check) appendOffsets(offsets []time.Duration) []time.Duration {

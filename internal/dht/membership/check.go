@@ -38,7 +38,7 @@ func (j *Joiner) hearOut() {
 	}
 	// No number of checks ends a voucher's say. The peer stays in doubt until they agree.
 	for _, c := range b.reached {
-		if !b.settled && b.isVoucher(c.Key) && !b.ListsMost() {
+		if !b.settled && b.isVoucher(c.Key) && !b.listsMost() {
 			j.check(c, b.answered[c.Key])
 		}
 	}

@@ -92,11 +92,18 @@ func (b *Book) introduced() bool {
 	if b.settled || b.vouched {
 		return true
 	}
-	return !b.missesGiven() && (b.halfAnswered() || b.ListsMost())
+	return !b.missesGiven() && (b.halfAnswered() || b.listsMost())
 }
 
-// ListsMost reports whether the list has about as many members as the link speaks of.
-func (b *Book) ListsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
+// listsMost reports whether the list has about as many members as the link speaks of.
+func (b *Book) listsMost() bool { return b.expected > 0 && b.lists(plausibleShare) }
+
+// ListsFairly reports whether the peer has a list of which Sybils can hardly be more than their share.
+func (b *Book) ListsFairly() bool {
+	trust, _ := b.trust()
+	sound := trust == view.Verified || (trust == view.Likely && b.listsMost())
+	return sound && b.members.Knows(b.env.Self.Position)
+}
 
 // shortOfLink reports whether the peer is a newcomer that has not listed as many members as its link speaks of.
 // A link to a very small network cannot show that it has.
@@ -142,7 +149,7 @@ func (b *Book) trust() (view.Trust, float64) {
 	switch {
 	case b.settled:
 		return view.Verified, 0
-	case b.missesGiven(), b.vouched && b.expected < leastExpected && !b.ListsMost():
+	case b.missesGiven(), b.vouched && b.expected < leastExpected && !b.listsMost():
 		return view.Unproven, 0
 	case b.belied() && b.ofAge():
 		return view.Stuck, b.leastClaim()
@@ -268,7 +275,7 @@ func (b *Book) review() {
 	}
 	smallCount := b.meetsSmallCount() && b.members.Zone.Len() >= leastToDeny(b.expected)
 	uncounted := b.expected < leastExpected && !b.vouched && answered && (b.accounted || smallCount)
-	counted := b.expected > 0 && b.ofAge() && (b.ListsMost() || (answered && b.shrunk()))
+	counted := b.expected > 0 && b.ofAge() && (b.listsMost() || (answered && b.shrunk()))
 	borneOut := (counted || uncounted) && !b.belied()
 	if borneOut || b.matchesVoucher() {
 		b.settled, b.settledAt = true, b.env.Now()

@@ -51,7 +51,8 @@ func (r *Roll) BeNew() {
 	r.write()
 }
 
-// Tried reports whether the peer has passed a call in a network that could save. Otherwise it cannot know who is missing.
+// Tried reports whether the peer has passed a call in a network that could save. Otherwise it cannot know who is
+// missing.
 func (r *Roll) Tried() bool { return r.standing.enrolled > 0 }
 
 // Ignorant reports whether the peer is not Tried, and has been told of such a network, most of which it cannot hear.
