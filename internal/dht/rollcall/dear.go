@@ -10,8 +10,8 @@ import (
 // waits for a busy peer's next round.
 const fairPanel, fairWait = 4 * firstPanel, rpc.ReplyWait / 2
 
-// Dear reports whether a reader's call takes more than a fairPanel, or a long wait for its turn. That is so just when the
-// network can least bear it, so a reader that has records to return does without.
+// Dear reports whether a reader's call takes more than a fairPanel, or a long wait for its turn. That is so just when
+// the network can least bear it, so a reader that has records to return does without.
 func (r *Roll) Dear(job *rpc.Job) bool {
 	if r.ep.RollWait(job) > fairWait {
 		return true

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A failed round costs three waves, and its cause can last for hours. So it stands for a time that goes by what it has
-// cost. Calls meanwhile only send scouts: they ping a few of the members who were missing, once. If many of those are back,
-// the roll is called in full at once. Liars who come and go can only cause the round that there would otherwise be.
+// A failed round costs three waves, and its cause can last for hours. So it stands for a time that goes by its cost.
+// Calls meanwhile only send scouts, which are single pings to a few of the members who were missing. If many of those
+// are back, the roll is called at once. Liars who come and go can only cause the round that there would otherwise be.
 
 const (
 	// A failed round stands for standsPerMiss for each ping that it has wasted, and for longestStand at most.
@@ -87,7 +87,8 @@ func (r *Roll) scout() {
 			c, _ := r.members.Contact(e)
 			s.scouts.Ask(c, &wire.Ping{}, r.ep.Gauge.FullPatience(), func(reply *wire.Packet, _ bool) {
 				var p member
-				if p.take(reply.Body); p.counts() {
+				p.take(reply.Body)
+				if p.counts() {
 					back++
 				}
 			})
