@@ -33,7 +33,7 @@ These are the shares of the lookups of saved keys that succeeded. Each row inclu
 | Readers share their last try at a dead holder | 99.0% | 98.1% | 98.1% | 97.2% | 3.0 s |
 | A page with records does without a dear call | 99.1% | 98.4% | 98.6% | 97.4% | 1.8 s |
 
-**`third-return` still misses its bounds,** by more than with the census. Absent keys have a p99 of 4 s afterwards in the full run, since they wait for their peer's next round. In the outage 97% of them succeed, as they wait for a call of all 250 members every 3 s.
+**`third-return` still misses its bounds,** by more than with the census. Four in five pages with records have a cursor during its outage, and one in twenty afterwards. Absent keys have a p99 of 4 s afterwards in the full run, since they wait for their peer's next round. In the outage 97% of them succeed, as they wait for a call of all 250 members every 3 s.
 
 | The failure | Census | At first | Now |
 |---|---|---|---|
