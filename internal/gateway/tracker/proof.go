@@ -45,13 +45,14 @@ var ipv4Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // A manner is how a client has answered handshakes. The times are in Unix milliseconds.
 type manner struct {
-	// hasShaken says that it has for some torrent, and the others that it has without encryption or without TCP.
-	hasShaken, hasShakenInClear, hasShakenByUTP atomic.Bool
+	// hasShaken says that it has for some torrent, and the others in which ways.
+	hasShaken, hasShakenInClear, hasShakenByUTP, hasShakenByTCP atomic.Bool
 	// sampled is when it was last asked about a torrent that it had a lease for already, under sampling.
 	sampled  time.Time
 	sampling sync.Mutex
-	// timedOut is when it was last given up on, and contradicted when a handshake last spoke against an announce.
-	timedOut, contradicted atomic.Int64
+	// timedOut is when it was last given up on over a start, and unasked over a stop, which takes only one time-out.
+	// contradicted is when a handshake last spoke against an announce.
+	timedOut, unasked, contradicted atomic.Int64
 }
 
 func isRecent(at *atomic.Int64) bool { return time.Since(time.UnixMilli(at.Load())) < mannerTime }
@@ -72,15 +73,15 @@ func (ms *manners) at(client netip.AddrPort) *manner {
 	return m
 }
 
-// question waits for a client's turn, and returns nil if it is not to be asked. Transmission is slow over each
-// handshake, so most of a burst of stops goes unasked, unless the client has lately contradicted an announce.
-func (r *room) question(ctx context.Context, client netip.AddrPort) (m *manner, done func()) {
-	m = r.manners.at(client)
+// question waits for a lane, and returns nil if the client is not to be asked. Transmission is slow over each
+// handshake, so some of a burst of stops may go unasked, unless the client has lately contradicted an announce.
+func (r *room) question(ctx context.Context, a announce) (m *manner, done func()) {
+	m = r.manners.at(a.at)
 	soon, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
-	done, ok := r.takeTurn(soon, client)
+	done, ok := r.takeLane(soon, a)
 	if !ok && isRecent(&m.contradicted) {
-		done, ok = r.takeTurn(ctx, client)
+		done, ok = r.takeLane(ctx, a)
 	}
 	if !ok {
 		return nil, func() {}
@@ -92,18 +93,18 @@ func (r *room) question(ctx context.Context, client netip.AddrPort) (m *manner, 
 func (m *manner) answers(ask func(context.Context) bool) (yes bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), proofTime)
 	defer cancel()
-	yes = !isRecent(&m.timedOut) && ask(ctx)
+	yes = !isRecent(&m.timedOut) && !isRecent(&m.unasked) && ask(ctx)
 	if ctx.Err() != nil {
-		m.timedOut.Store(time.Now().UnixMilli())
+		m.unasked.Store(time.Now().UnixMilli())
 	}
 	return yes
 }
 
 // checkStart fails unless a's client shakes hands for its torrent. A script has no torrent, and its announce is taken
 // as it is. Where no handshake can succeed, it is enough that attach or the user has named the torrent.
-func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller) error {
+func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller) (isShaken bool, _ error) {
 	if !a.isFromClient() {
-		return nil
+		return false, nil
 	}
 	a.at = cmp.Or(a.proofAt, a.at)
 	if !a.at.IsValid() {
@@ -111,7 +112,7 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 		caller = door.Caller{} // The port need not be the caller's.
 	}
 	if !a.at.IsValid() {
-		return nil // It is aria2 fetching for a script, or else it is withheld until the user confirms it.
+		return false, nil // It is aria2 fetching for a script, or else it is withheld until the user confirms it.
 	}
 	m, isNamed := t.room.manners.at(a.at), t.node.Name(a.key()) != ""
 	isExcused := func() bool { return isNamed && !t.room.shakesHands(a.client, a.at) }
@@ -125,24 +126,25 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	if ok {
 		has = t.hasLease(a) // Another announce may have been proven meanwhile.
 		if !has {
-			has, isAnswer = t.room.prove(ctx, a, caller)
+			has, isAnswer = t.room.prove(ctx, a, caller, triesFor(a))
+			isShaken = has && m.hasShakenByTCP.Load()
 		}
 		done()
 	}
 	if has {
-		return nil
+		return isShaken, nil
 	}
 	// A libtorrent that can be called from one address only refuses a torrent that is full, like one that it lacks.
 	isLibtorrent := isAnswer && slices.Contains(onLibtorrent, a.program)
 	mayBeFull := isNamed && isLibtorrent && !canSpread(a.at)
 	if (mayBeFull || isExcused()) && !t.room.isDisowned(ctx, a, isLibtorrent) {
-		return nil
+		return false, nil
 	}
 	m.contradicted.Store(time.Now().UnixMilli())
 	if !isAnswer {
-		return errUnproven
+		return false, errUnproven
 	}
-	return refusal.ErrNotHeld
+	return false, refusal.ErrNotHeld
 }
 
 // isDisowned reports whether a's client says outright that it does not run the torrent, as only libtorrent can.
@@ -195,13 +197,18 @@ func (r *room) shakesHands(client string, at netip.AddrPort) bool {
 	return m.hasShaken.Load()
 }
 
+// triesFor returns how many handshakes a's client may refuse for a torrent that it runs.
+func triesFor(a announce) int {
+	if canSpread(a.at) && slices.Contains(onLibtorrent, a.program) {
+		return fullTries
+	}
+	return 2
+}
+
 // prove reports whether a's client shakes hands for its torrent, and if not, whether it has refused in time. Take a
 // lane first.
-func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, isAnswer bool) {
-	m, tries := r.manners.at(a.at), 2
-	if canSpread(a.at) && slices.Contains(onLibtorrent, a.program) {
-		tries = fullTries
-	}
+func (r *room) prove(ctx context.Context, a announce, caller door.Caller, tries int) (has, isAnswer bool) {
+	m := r.manners.at(a.at)
 	for try, timeouts := 0, 0; try < tries+timeouts; try++ {
 		if isRecent(&m.timedOut) || ctx.Err() != nil {
 			return false, false
@@ -213,6 +220,7 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 			has = r.hasInClear(soon, a.at, a.hash)
 			m.hasShakenInClear.CompareAndSwap(false, has)
 		}
+		m.hasShakenByTCP.CompareAndSwap(false, has)
 		mayRefuseTCP := try < handshakeTries || m.hasShakenByUTP.Load()
 		if !has && mayRefuseTCP && !slices.Contains(withoutUTP, a.program) {
 			has = r.hasByUTP(soon, a.at, a.hash)
@@ -229,6 +237,9 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 			m.timedOut.Store(time.Now().UnixMilli())
 			return false, false
 		}
+		if try == 0 && r.isDisowned(ctx, a, tries == fullTries) {
+			break
+		}
 	}
 	return false, true
 }
@@ -236,7 +247,8 @@ func (r *room) prove(ctx context.Context, a announce, caller door.Caller) (has, 
 // mayAskInClear reports whether a's hash may be sent without encryption, which some clients refuse. A stranger chooses
 // those 20 bytes. If the port may be any server's, they must not have the line end that would make them a command.
 func (m *manner) mayAskInClear(a announce, caller door.Caller) bool {
-	return !strings.ContainsAny(a.hash, "\r\n") || m.hasShakenInClear.Load() || !caller.IsOpaque()
+	isHarmless := a.isShaken || !strings.ContainsAny(a.hash, "\r\n")
+	return isHarmless || m.hasShakenInClear.Load() || !caller.IsOpaque()
 }
 
 // takeLane is takeTurn for a handshake that may come from an address of its own, and then need not wait for others.
@@ -279,13 +291,17 @@ func (t *Tracker) disprovesStop(ctx context.Context, a announce) bool {
 }
 
 func (r *room) isServed(ctx context.Context, h lease.Held) bool {
-	m, done := r.question(ctx, h.At)
+	h.At = whereToAsk(h)
+	a, _ := announceOf(h)
+	m, done := r.question(ctx, a)
 	defer done()
 	if m == nil || !m.answers(func(ctx context.Context) bool { return r.serves(ctx, h.At, hashOf(h.Key)) }) {
 		return false
 	}
 	m.contradicted.Store(time.Now().UnixMilli())
-	time.Sleep(clearTime)
+	if !canSpread(h.At) {
+		time.Sleep(clearTime)
+	}
 	return true
 }
 
@@ -294,6 +310,6 @@ func (r *room) isServed(ctx context.Context, h lease.Held) bool {
 func servesTorrent(ctx context.Context, client netip.AddrPort, hash string) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, err := greet(ctx, client, hash)
+	_, err := greet(ctx, anySource(client), client, hash)
 	return err == nil
 }
