@@ -80,3 +80,4 @@ So the final rule goes on waiting while at most a third answer. It also drops it
 - Nothing was deleted from the older rules. `MayAllLie` asks whether the signers are honest, which a roll call does not show. `ebb.go`, `savingStops` and `LeastToDeny` were not tried.
 - After seven in ten have returned, publishes wait about 10 s for members who are catching up, and absent keys fail for 12 s.
 - A writer's own call waits for an earlier one that is held open for slow members, and loses that much of its time.
+- Over an uplink that drops packets, renewals call the roll, and that took 3 to 8 s. A renewal now counts as delivered once it has its receipts. `TestBriefRecordsStaySavedWhileLookupsFillTheirOwnersUplink` still counts lapsed records on 5 of 12 seeds, where the census did on 3. Without that change it was 6, with two to four times as many. Seed 10 shows it.

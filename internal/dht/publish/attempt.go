@@ -285,6 +285,10 @@ func (a *attempt) offer() {
 		p.Finder.Endpoint.Admit(a.job, func() {
 			o := p.newOffer(a.job, a.record, kind, a.tries > 0, a.recall, a.offered)
 			a.latest, o.prolongs = o, a.Prolongs()
+			o.delivered = func(w *quorum.Write) {
+				a.noteDelivered(w)
+				p.reconsider(e)
+			}
 			a.stop = func() {
 				a.attacked = a.attacked || o.lookup.Attacked()
 				o.stop()
