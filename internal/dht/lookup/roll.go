@@ -41,6 +41,10 @@ func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, 
 		done(true)
 		return func() {}
 	}
+	if roundTrip > LateAnswer && f.Roll.SeemsOnlySlow(glance) {
+		done(true) // Its pings would take the room that the next renewals need.
+		return func() {}
+	}
 	now := f.Env.Now()
 	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
 	return f.Roll.Call(call, done)

@@ -17,6 +17,10 @@ func (r *Roll) SeemsWhole(share float64) bool {
 	return steady && !r.isFall(min(share, r.ep.Gauge.ResponseRate()))
 }
 
+// SeemsOnlySlow is SeemsWhole for a caller whom that share has answered late. The polls and other calls have then given
+// up too soon to show anything.
+func (r *Roll) SeemsOnlySlow(share float64) bool { return r.kept > 0 && !r.Short() && !r.isFall(share) }
+
 func (r *Roll) isFall(share float64) bool {
 	return share < max(usualPart*r.ep.Gauge.SteadyRate(), leastShare)
 }

@@ -11,3 +11,6 @@ The first form of one bound failed calls with a lower bar too, so that 0.3% of t
 
 **Tests.** `TestCallsThatGoOnFailingCostLittleAndPassOnceTheMembersAreBack`, `TestAFailureThatStandsDoesNotFailACallWithALowerBar`, `TestTheRollCallsOfABusyPeerTakeASmallShareOfItsCapAndAllPass`,
 `TestACallerThatReconsidersIsSparedTheFullPanel` and `TestReadersWhoShareARollCallShareTheirLastTriesAtDeadHolders`.
+
+**Renewals on a slow network.** While all replies took 3 s, readers' calls failed and the polls looked bad, so every renewal called the roll. Those pings took a third of the owners' windows, and records lapsed in `TestNoRenewedRecordLapsesWhileItsHoldersAnswerLate`.
+A renewal whose median signer took over a second now goes by its own sample alone. On a small side that is also slow, only that sample and a short list keep it from counting as saved.
