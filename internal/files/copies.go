@@ -26,7 +26,8 @@ func readAll(path string, limit int64) (text []byte, _ error) {
 		return nil, err
 	}
 	defer f.Close()
-	if text, err = io.ReadAll(io.LimitReader(f, limit)); err == nil {
+	text, err = io.ReadAll(io.LimitReader(f, limit))
+	if err == nil {
 		noteCopy(path, sha256.Sum256(text))
 	}
 	return text, err

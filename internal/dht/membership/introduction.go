@@ -59,7 +59,7 @@ func (b *Book) Expect(size int, counted time.Time, inviter identity.Key) {
 // Expected returns the size that a founder or the link's maker has given, or else the link's. It is 0 without either.
 func (b *Book) Expected() float64 { return b.expected }
 
-// ReturnedWith returns the usual size of the lists that Restore has just loaded, if the peer had been introduced, or else 0.
+// ReturnedWith returns the usual size that Restore has just loaded, if the peer had been introduced, or else 0.
 func (b *Book) ReturnedWith() float64 {
 	if !b.returned {
 		return 0

@@ -79,8 +79,9 @@ func (p patient) members() int {
 // first always finds something, and the rest go from grave to slight.
 var checks = []func(patient) *Finding{
 	standing, viaGateways,
-	objections, badDisk, badClock, twin, unintroduced, mostlySilent, tooFewPeers, tooFewAnswer, storeLost, outdated, failed,
-	storeFull, overloaded, attacked, crowded, copied, backupEnded, lapsed, unsaved, unsent, capped, otherVersion,
+	objections, badDisk, badClock, twin, unintroduced, mostlySilent, tooFewPeers, tooFewAnswer, storeLost, outdated,
+	failed, storeFull, overloaded, attacked, crowded, copied, backupEnded, lapsed, unsaved, unsent, capped,
+	otherVersion,
 }
 
 // diagnose is the one judge of a node's health. Its first finding is the headline, and is good only if lookups work.
@@ -251,7 +252,8 @@ func badDisk(p patient) *Finding {
 	}
 	if errors.Is(p.DiskErr, files.ErrNotOurs) {
 		return &Finding{
-			"disk", levelProblem, "The data folder has changed", fmt.Sprintf("The node refuses what needs the disk: %v.", p.DiskErr),
+			"disk", levelProblem, "The data folder has changed",
+			fmt.Sprintf("The node refuses what needs the disk: %v.", p.DiskErr),
 			"Mount its disk again if that has gone, or " + afterRestore + ".",
 		}
 	}
@@ -426,7 +428,8 @@ func lapsed(p patient) *Finding {
 
 // unsaved allows for the few records that are being renewed at any moment.
 func unsaved(p patient) *Finding {
-	if 10*p.Unsaved <= p.Published || p.Uptime < settling || p.Role == lanternway.Joining || p.cutOff() || cmp.Or(tooFewPeers(p), tooFewAnswer(p)) != nil {
+	isExplained := p.Role == lanternway.Joining || p.cutOff() || cmp.Or(tooFewPeers(p), tooFewAnswer(p)) != nil
+	if 10*p.Unsaved <= p.Published || p.Uptime < settling || isExplained {
 		return nil
 	}
 	return &Finding{
