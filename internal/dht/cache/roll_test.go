@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/query"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
@@ -42,7 +43,21 @@ func TestACachedPageIsWholeOnlyIfItsReaderPassesARollCall(t *testing.T) {
 			p.Serve = rpctest.Silent
 		}
 	}
+	// In so large a network a page with records takes a roll call only on a hint, and all these caches answer.
+	for i := range rpc.History {
+		reader.Endpoint.Gauge.AssumePoll(rpctest.RoundTrip, i%5 == 0)
+	}
 	if a := s.readFromCaches(reader); a.Err == nil && a.Next.After == 0 {
 		t.Error("with most members silent, the page is whole")
 	}
+}
+
+func TestACachedPageThatLacksANewOwnerIsNotWhole(t *testing.T) {
+	t.Parallel()
+	s := newScene()
+	s.provide(1)
+	s.warm()
+	s.provide(1)
+	a := s.readFromCaches(s.peers[size-1])
+	knownbug.Shows(t, "cached-whole", len(a.Records) == 1 && a.Next.After == 0, "the page lacks an owner, and has no cursor")
 }

@@ -200,7 +200,7 @@ func (g *Reading) spotCheck() bool {
 	}
 	g.checking, g.leaveRoll = ep.Fanout(g.job, review), func() {}
 	if roll := g.Finder.Roll; roll == nil || (roll.Large() && roll.SeemsWhole(1)) {
-		awaitsRoll = false
+		awaitsRoll = false // A reading in full would be spared it too.
 	} else if awaitsRoll {
 		call := rollcall.Call{Job: g.job, Bar: rollcall.ToDeny, Witnesses: true, Since: g.began}
 		g.leaveRoll = roll.Call(call, func(passed bool) {

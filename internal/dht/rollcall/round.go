@@ -45,14 +45,13 @@ type round struct {
 	// grown says that it also had new members.
 	retried, gained int
 	grown           bool
-	// scouting says that it only looks for members who were missing from a failed round.
-	scouting bool
 	// wave has those whom the latest asked, in order.
 	wave []*member
 }
 
-// A tally has the seats of some members, and of those among them who are not short of their own rolls.
-type tally struct{ heard, sound int }
+// A tally has the seats of some members, of those among them who are not short of their own rolls, and of those who are
+// not new.
+type tally struct{ heard, sound, old int }
 
 // A member has a seat for each time that it was drawn.
 type member struct {
@@ -61,6 +60,9 @@ type member struct {
 	asked, replied bool
 	// there says that it is on our side. short and forgot are as in a Pong.
 	there, short, forgot bool
+	// said is all of its Pong, and vouches says that it is taken to be honest.
+	said    wire.Pong
+	vouches bool
 }
 
 func (r *Roll) newRound() *round {
@@ -68,7 +70,7 @@ func (r *Roll) newRound() *round {
 	d := &round{r: r, purpose: job.Purpose, began: r.env.Now(), size: r.members.Size()}
 	sending := func(bytes int) {
 		job.Charge(bytes)
-		r.ep.SentForRoll(bytes)
+		r.ep.SentForRoll(job, bytes)
 	}
 	d.asking = r.ep.Fanout(&rpc.Job{Purpose: job.Purpose, Sending: sending}, r.advance)
 	return d
@@ -81,19 +83,20 @@ func (d *round) passes(c Call, margin float64) bool {
 	if c.Witnesses {
 		t = d.witnesses
 	}
-	return d.clears(t.heard, all, margin) || d.clears(t.sound, sound, margin)
+	witnessed := func(byWord bool) bool { return d.witnessed(t.old, c.Bar, byWord, margin) }
+	return (d.clears(t.heard, all, margin) && witnessed(false)) || (d.clears(t.sound, sound, margin) && witnessed(true))
 }
 
 // clears reports whether so many seats stand for more than bar members, by a margin of so many standard deviations.
 func (d *round) clears(seats int, bar, margin float64) bool {
-	if d.seats == 0 || bar >= d.size {
-		return false
+	if bar < 0 || d.seats == 0 || bar >= d.size {
+		return bar < 0
 	}
 	if d.seats < fullPanel {
 		margin *= earlyDeviations / deviations
 	}
 	if !d.everyone {
-		share := max(bar, 0) / d.size
+		share := bar / d.size
 		bar += margin * d.size * math.Sqrt(share*(1-share)/float64(d.seats))
 	}
 	return float64(seats)*d.size > bar*float64(d.seats)
@@ -115,7 +118,7 @@ func (d *round) goOn(served []*caller) {
 	mayGrow := !d.everyone && d.seats < fullPanel && !dropping
 	grows := joined || d.waves == 0 || (mayGrow && passWith(-deviations))
 	retries := d.waves < leastWaves || d.grown || lossy
-	if !d.scouting && d.waves < mostWaves && (grows || retries) {
+	if d.waves < mostWaves && (grows || retries) {
 		d.grown = grows
 		if grows {
 			growth := 4
@@ -128,9 +131,7 @@ func (d *round) goOn(served []*caller) {
 	}
 	if !d.asking.Waiting() {
 		d.ended = d.r.env.Now()
-		if !d.scouting {
-			d.r.noteFailure(d)
-		}
+		d.r.noteFailure(d)
 		d.r.env.Reset(&d.r.wake, 0)
 	}
 }
@@ -182,6 +183,7 @@ func (d *round) grow(seats int) {
 			call(c).seats++
 		}
 	}
+	d.callVouchers(call)
 	d.seats, d.there, d.witnesses = 0, tally{}, tally{}
 	for _, p := range d.called {
 		d.seats += p.seats
@@ -202,7 +204,7 @@ func (d *round) dice() *rand.Rand {
 // ping asks all who have yet to answer. Nine honest replies in ten come within the first wait, and a late one counts.
 func (d *round) ping() {
 	ep := d.r.ep
-	d.r.waves++
+	d.r.waves, d.r.recalls = d.r.waves+1, nil
 	d.wave = nil
 	d.waves, d.retried, d.gained = d.waves+1, 0, 0
 	wait := min(time.Duration(min(d.waves, 2))*ep.Gauge.FullPatience(), rpc.ReplyWait/2)
@@ -223,6 +225,9 @@ func (d *round) ping() {
 			if !p.replied && again {
 				d.gained++
 			}
+			if reply.NoWitness() {
+				d.hear(p, &wire.Pong{Forgot: true, Short: true, New: true})
+			}
 			d.hear(p, reply.Body)
 		})
 	}
@@ -234,21 +239,28 @@ func (d *round) hear(p *member, reply wire.Body) {
 	if p.replied {
 		return
 	}
+	p.take(reply)
+	d.count(p)
+}
+
+func (p *member) take(reply wire.Body) {
 	p.replied = true
 	switch m := reply.(type) {
 	case *wire.Pong:
-		p.there, p.short, p.forgot = true, m.Short, m.Forgot
+		p.there, p.short, p.forgot, p.said = true, m.Short, m.Forgot, *m
 	case *wire.Refusal:
 		p.there, p.short = m.Reason == wire.Busy, true
 	default:
 		p.there = true // It could as well have sent a Pong.
 	}
-	d.count(p)
 }
 
 func (d *round) count(p *member) {
 	if !p.there {
 		return
+	}
+	if p.vouches && p.isSound() {
+		d.r.standing.vouched = true
 	}
 	d.there.add(p)
 	if !p.forgot {
@@ -260,5 +272,8 @@ func (t *tally) add(p *member) {
 	t.heard += p.seats
 	if !p.short {
 		t.sound += p.seats
+	}
+	if !p.said.New {
+		t.old += p.seats
 	}
 }
