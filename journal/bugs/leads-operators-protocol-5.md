@@ -19,7 +19,7 @@ The runs were on e15cd0a3 and on builds of the following hour. A night was a sto
 - `forget --anew` takes the lapsed off the roll, and the file `new-community`, which the guide says does the same, does not.
 - A founder with a new identity is no voucher for clients that come by `join`, so they should keep their old roll until each runs `forget`.
 - The first roll after an upgrade goes by the usual size, which knows nothing of members who were forgotten under the earlier release.
-- The warning `few-answer` compares all who answer with the roll. It is missing whenever a call fails because some of those do not count.
+- The warning `few-answer` compares all who answer with the roll. It is missing whenever a call fails because some of those are newcomers, as after 5 of 12 had left and 2 had joined. There is then only the note `unsaved`.
 - If `programs.json` is restored under a running node, confirmations fail until the restart, and the status does not say why.
 
 ## Tried, with nothing found

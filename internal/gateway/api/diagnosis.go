@@ -432,10 +432,15 @@ func unsaved(p patient) *Finding {
 	if 10*p.Unsaved <= p.Published || p.Uptime < settling || isExplained {
 		return nil
 	}
-	return &Finding{
+	f := &Finding{
 		"unsaved", levelNote, "Not everything is saved yet",
 		fmt.Sprintf("Receipts are missing for %d of this node's %d records. Others may not find those for now.", p.Unsaved, p.Published), "",
 	}
+	if p.awaited > 0 {
+		f.Detail += fmt.Sprintf(" The node waits for %d members, whose place newcomers cannot take.", p.awaited)
+		f.Fix = "If this lasts, " + bringBack
+	}
+	return f
 }
 
 func unsent(p patient) *Finding {

@@ -129,6 +129,7 @@ func TestDiagnosis(t *testing.T) {
 			p.TwinSeen, p.TwinAddress = time.Unix(1, 0), netip.MustParseAddr("192.0.2.7")
 		}},
 		{"serving unsaved", "40 of this node's 100", func(p *patient) { p.Unsaved = 40 }},
+		{"serving unsaved", "lanternway forget PEERKEY", func(p *patient) { p.Unsaved, p.awaited = 40, 5 }},
 		{"serving failed", "12 have no room", func(p *patient) {
 			p.Unsaved, p.failures = 1, lanternway.Failures{Count: 1, Err: errors.New("12 have no room")}
 		}},

@@ -55,7 +55,7 @@ func (h *handlers) patient(r *http.Request) patient {
 	default:
 		p.lookups = h.node.CheckLookups(r.Context())
 	}
-	if p.lookups != nil || s.StoreLost {
+	if p.lookups != nil || s.StoreLost || s.Unsaved > 0 {
 		p.awaited = len(h.node.Missing())
 	}
 	return p

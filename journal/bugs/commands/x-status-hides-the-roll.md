@@ -6,7 +6,7 @@
 
 **Cause.** The diagnosis knew only the quorum of 8, and its words were the census's.
 
-**Fix.** `Status.NeededToSave` has the writer's bar on the node's roll. If fewer members answer, the warning `few-answer` gives both numbers, and says to bring them back or to run `forget`. It replaces `few-peers` where 8 would not do. A changed folder has its own advice.
+**Fix.** `Status.NeededToSave` has the writer's bar on the node's roll. If fewer members answer, the warning `few-answer` gives both numbers, and says to bring them back or to run `forget`. It replaces `few-peers` where 8 would not do. The note `unsaved` gives the same step while the node waits for members. A changed folder has its own advice.
 
 **What is left.** The members who answer are the routing table's estimate, so near the bar the warning can be missing or come early. `/healthz` stays good while lookups settle, as it does among under 8 members.
 
