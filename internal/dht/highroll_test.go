@@ -12,7 +12,7 @@ import (
 // In these stories all of a club's members run and answer, and a roll that is too high keeps records from being saved.
 
 func (n *node) failsTheRollCall(in Intent) bool {
-	return errors.Is(n.await(n.Publish(n.clock(), in)).Err, quorum.ErrMayAllLie)
+	return errors.Is(n.await(n.Publish(n.clock(), in)).Err, quorum.ErrOutnumbered)
 }
 
 func TestOneMemberThatKeepsLosingItsIdentityDoesNotStopAClubFromSaving(t *testing.T) {
