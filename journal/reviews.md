@@ -15,7 +15,7 @@ This was read in libtorrent 2.0.8, Transmission 3.00 and rtorrent's libtorrent 0
 
 | Client | It shows that a torrent is stopped by | Source |
 |---|---|---|
-| Any | Refusing the connection | |
+| Any that listened on loopback | Refusing the connection. One that is bound to a VPN also does while that is down, which `TestNoLeaks` showed | |
 | libtorrent with uTP | Its reason for closing, 2 or 257. A full torrent gives 15 | `peer_connection::attach_to_torrent` |
 | libtorrent that runs no torrent | Hanging up at once while it has no TCP peer. It also hangs up when it is ten over its limit, but then it has peers | `session_impl::incoming_connection` |
 | libtorrent without uTP | Refusing the hash from 128 addresses, while it takes 11 connections at once. At its limit it takes only ten | `connections_slack`, and `torrent::attach_peer` |
@@ -42,7 +42,7 @@ A model of libtorrent's announcer does the same in virtual time, as `TestAMinute
 
 ## Cost
 
-Each start takes a second handshake, but aria2's, and so does each announce of libtorrent's that made a lookup. A stop of libtorrent's waits up to 2 s for one. Each client gets one connection every 30 s.
+Each start takes a second handshake, but aria2's, and so does each announce of libtorrent's that made a lookup. A stop of libtorrent's waits up to 2 s for one. Each client on loopback gets one connection every 30 s.
 After a start of the node every client is asked about all its torrents, where only libtorrent was. That goes 16 at a time, or one at a time for aria2, rtorrent and a client that is not on loopback.
 
 ## Not chosen

@@ -95,6 +95,8 @@ type Lease struct {
 	Public bool `json:"-"`
 	// Shaken says that the program has taken a handshake by TCP for it, so that a refusal is news.
 	Shaken bool `json:"-"`
+	// OnLoopback says that it listens there too, at the port of At.
+	OnLoopback bool `json:"-"`
 	// Unanswered says that the program's last call has failed, after which it may stay away for longer than Lifetime.
 	// Mute says that it will not call again.
 	Unanswered, Mute bool `json:"-"`
@@ -170,6 +172,7 @@ type (
 		Unanswered bool          `json:"unanswered,omitempty"`
 		Mute       bool          `json:"mute,omitempty"`
 		Shaken     bool          `json:"shaken,omitempty"`
+		OnLoopback bool          `json:"on_loopback,omitempty"`
 	}
 	memo struct {
 		standing Standing
@@ -182,7 +185,7 @@ func offersOf(leases []Held) (offers []ledger.Offer) {
 	for _, h := range leases {
 		n := note{
 			h.Program, h.At, h.heard().Sub(h.Since), h.Inherited, h.stopped, h.quiet, h.Public, h.Unanswered, h.Mute,
-			h.Shaken,
+			h.Shaken, h.OnLoopback,
 		}
 		text, _ := json.Marshal(n) // Plain data cannot fail.
 		offers = append(offers, ledger.Offer{
@@ -210,7 +213,7 @@ func leasesIn(row *ledger.Row, d Door) (leases []Held) {
 		}
 		h.Since, h.round, h.stopped = h.heard().Add(-n.Age), m.round, n.Stopped
 		h.quiet, h.Public, h.Unanswered, h.earlier = n.Quiet, n.Public, n.Unanswered, o.Earlier
-		h.Mute, h.Shaken = n.Mute, n.Shaken
+		h.Mute, h.Shaken, h.OnLoopback = n.Mute, n.Shaken, n.OnLoopback
 		if o.Note == "" {
 			leases = append(leases, byClient(h)...)
 		} else {

@@ -102,9 +102,11 @@ func (t *Table) hold(
 					outcome = nil
 				}
 				isNews := old.At != l.At || old.Program != l.Program || old.Public != l.Public || old.Mute != l.Mute
+				isNews = isNews || old.OnLoopback != l.OnLoopback
 				if isNews || old.stopped != 0 || old.quiet != 0 {
 					amend(b, old, func(h *Held) {
 						h.At, h.Program, h.Public, h.Mute, h.stopped, h.quiet = l.At, l.Program, l.Public, l.Mute, 0, 0
+						h.OnLoopback = l.OnLoopback
 					})
 				}
 				return

@@ -34,7 +34,8 @@ func denies(ctx context.Context, h lease.Held) bool {
 	hash := hashOf(h.Key)
 	conn, err := connect(ctx, anySource(h.At), h.At)
 	if err != nil {
-		return errors.Is(err, syscall.ECONNREFUSED)
+		// A client that is bound to an interface stops listening while that is down.
+		return h.At.Addr().IsLoopback() && errors.Is(err, syscall.ECONNREFUSED)
 	}
 	conn.Close()
 	refusesAlone := func() bool {

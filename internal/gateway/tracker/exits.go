@@ -21,7 +21,8 @@ type exits struct {
 
 // expectExit has the leases of h's client reviewed once it no longer listens.
 func (t *Tracker) expectExit(h lease.Held) {
-	if !h.Shaken {
+	h.At = whereToAsk(h)
+	if !h.Shaken || !h.At.Addr().IsLoopback() {
 		return
 	}
 	t.exits.mu.Lock()
@@ -42,6 +43,6 @@ func (t *Tracker) lookForExit(at netip.AddrPort) {
 	}
 	delete(t.exits.heard, at)
 	if isGone {
-		go t.reviewAll(func(h lease.Held) bool { return h.At == at && h.Shaken })
+		go t.reviewAll(func(h lease.Held) bool { return whereToAsk(h) == at && h.Shaken })
 	}
 }

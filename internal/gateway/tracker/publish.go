@@ -129,7 +129,7 @@ func (t *Tracker) hold(ctx context.Context, a announce, l lease.Lease) (interval
 func (t *Tracker) leaseFor(a announce) lease.Lease {
 	l := lease.Lease{
 		Door: lease.Tracker, Client: a.client, Program: a.program, At: a.at, Place: a.place,
-		Partial: a.downloading, Lifetime: t.lifetime,
+		Partial: a.downloading, Lifetime: t.lifetime, OnLoopback: a.proofAt.IsValid(),
 	}
 	switch l.Addresses = lease.AtPort(a.port); {
 	case !a.beside.IsValid():

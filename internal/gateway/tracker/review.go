@@ -182,14 +182,8 @@ func (r *room) ask(h lease.Held, insist bool) finding {
 // whereToAsk returns the address of a lease's client on loopback, if it listens there too. It can then be called from
 // many addresses, as it was for its first handshake.
 func whereToAsk(h lease.Held) netip.AddrPort {
-	if h.At.Addr().IsLoopback() || h.Client != portOf(h.Client) {
-		return h.At
-	}
-	all, onLoopback := door.Listeners(), netip.AddrPortFrom(ipv4Loopback, h.At.Port())
-	own := slices.IndexFunc(all, func(l door.Socket) bool { return l.At == h.At })
-	isItsToo := func(l door.Socket) bool { return l.At == onLoopback && door.CallerAt(all[own]).Owns(l) }
-	if own >= 0 && slices.ContainsFunc(all, isItsToo) {
-		return onLoopback
+	if h.OnLoopback {
+		return netip.AddrPortFrom(ipv4Loopback, h.At.Port())
 	}
 	return h.At
 }

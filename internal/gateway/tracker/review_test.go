@@ -217,7 +217,7 @@ func TestTheTorrentsOfAClientThatQuitsWithoutAWordAreWithdrawn(t *testing.T) {
 	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
 		runs := switchable(tracker)
 		tracker.isGone = func(context.Context, netip.AddrPort) bool { return !runs.Load() }
-		get(tracker, started, "User-Agent", "aria2/1.36")
+		get(tracker, started, "User-Agent", "aria2/1.36", "From", onLoopback)
 		if time.Sleep(10 * time.Minute); leased(tracker) != 1 {
 			t.Fatal("the torrent is not published")
 		}

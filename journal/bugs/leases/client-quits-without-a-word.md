@@ -6,6 +6,8 @@
 
 **Cause.** No stop is sent, and the node did not look.
 
-**Fix.** Every 30 s the node connects once to each client that has shaken hands. If that is refused, it [reviews](../../reviews.md) the client's leases. A library's seeds stay for five minutes more, as after any other quit.
+**Fix.** Every 30 s the node connects once to each client that has shaken hands on loopback. If that is refused, it [reviews](../../reviews.md) the client's leases. A library's seeds stay for five minutes more, as after any other quit.
+
+**What failed.** The first version did so at any address, and ended the leases of a qBittorrent whose VPN had dropped. So a client that is bound to an interface, or is on another machine, still has its records run out.
 
 **Tests.** `TestTheTorrentsOfAClientThatQuitsWithoutAWordAreWithdrawn`.
