@@ -20,6 +20,7 @@ Fixtures without a roll used to fall back on the light client's sample. Those th
 | `TestAnAnswerIsWholeOnlyIfItsHomeAndMostOfTheNetworkAreHeard` and `TestPollsThatWereNeverMadeDoNotShowThatTheNetworkIsThere` in `lookup` | The scene calls the roll among its listers. Stories and outcomes are the same |
 | The case "E, for a reader without a list" in `lookup/verdict_test.go` | Deleted with the pings that it waited for. `TestNoKindOfReaderSaysThatThereIsNoMoreThanItsSideOfAPartitionHas` covers light clients |
 | `TestAReadingAboutOwnersHasTheNewestVersionOfEach` in `query` | "A third are silent" is now "eleven are silent", with a roll. Eight of 24 and four liars can no longer save, and eleven are the fewest that can |
+| `TestAnOutsidersRecordsCauseNoTimeOuts` in `replication` | Likewise, its last case has eleven of 24 silent in place of nine, and its readers have rolls |
 | `TestCachesDoNotDenyAKeyOnTheSmallSideOfAPartition` | Its reader has a roll |
 | `TestALightClientDeniesNothingThatIsSavedBeyondAPartition` | It was expected to fail, and is an ordinary test |
 

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/lookup"
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/routing"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
@@ -28,6 +29,8 @@ type holder struct {
 	*rpctest.Node
 	*Repairer
 	journal *disk.Journal
+	// roll is nil unless its lookups call one.
+	roll *rollcall.Roll
 }
 
 // A scene is a network of members, of which some are started as holders.
@@ -95,7 +98,7 @@ func (s *scene) start(node *rpctest.Node) holder {
 		}
 		journal.Synced(journal.Written() - journal.Durable())
 	}
-	return holder{node, r, journal}
+	return holder{Node: node, Repairer: r, journal: journal}
 }
 
 // settle makes nodes holders that have long been caught up.
@@ -118,7 +121,7 @@ func (h holder) has(r record.Record) bool {
 }
 
 func (h holder) finder() lookup.Finder {
-	return lookup.Finder{Env: h.env, Endpoint: h.ep, Directory: h.table}
+	return lookup.Finder{Env: h.env, Endpoint: h.ep, Directory: h.table, Roll: h.roll}
 }
 
 func TestOneCopySpreadsToAllWhoShouldHoldItAndToNobodyElse(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
+	"github.com/lanternway/lanternway/internal/dht/rollcall"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
 	"github.com/lanternway/lanternway/internal/dht/storage"
@@ -87,10 +88,14 @@ func TestAnOutsidersRecordsCauseNoTimeOuts(t *testing.T) {
 		w.Advance(2 * time.Minute)
 		w.feed(t, w.newcomers[7:], 12, 100)
 	})
-	t.Run("while a third are silent, and once they are back", func(t *testing.T) {
+	t.Run("while eleven are silent, and once they are back", func(t *testing.T) {
 		w := newCommunity(24)
-		readers := w.newcomers[9:]
-		w.part(w.newcomers[:9]...)
+		readers := w.newcomers[11:]
+		for i, h := range readers {
+			readers[i].roll = rollcall.New(h.env, h.ep, h.members)
+			readers[i].roll.Assume()
+		}
+		w.part(w.newcomers[:11]...)
 		w.Advance(2 * time.Minute)
 		w.feedAnd(t, readers, 12, 100, func() {
 			if r := w.readAll(readers, []record.Key{keyOf(-1)})[0]; !r.settled || r.sure || r.took > slowly {
