@@ -80,8 +80,8 @@ func (g *Guide) advanceCalls() {
 	cs.latest.goOn(true)
 }
 
-// passes reports whether p clears c's bar by a margin of so many standard deviations. A voucher that misses nobody shows
-// that the network has really shrunk since the link was made.
+// passes reports whether p clears c's bar by a margin of so many standard deviations. A voucher that misses nobody
+// shows that the network has really shrunk since the link was made.
 func (p *panel) passes(c *caller, margin float64) bool {
 	bar, linked := c.Bar(p.size), p.g.linkSize()
 	if !c.Witnesses && p.clears(hasReplied, c.Bar(max(p.size, linked)), margin) {

@@ -7,8 +7,8 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// Among over fewToCall members, a panel costs a light client more than the lookup itself. A first page with records then
-// comes without one, and has a cursor.
+// Among over fewToCall members, a panel costs a light client more than the lookup itself. A first page with records
+// then comes without one, and has a cursor.
 const fewToCall = 128
 
 // A Panel calls the roll for a light client, which has no list.

@@ -32,7 +32,8 @@ func (g *Reading) GiveUp() {
 // timeOut ends a reading that could not settle.
 func (g *Reading) timeOut() { g.timeOutWith(Answer{Err: ErrTimedOut, Reason: g.whyUnsettled()}) }
 
-// isOutnumbered reports whether none of g's lookups has heard enough of the network. A spot check rests on an earlier one.
+// isOutnumbered reports whether none of g's lookups has heard enough of the network.
+// A spot check rests on an earlier one.
 func (g *Reading) isOutnumbered() bool {
 	heardMany := func(l *lookup.Lookup) bool { return !l.Outnumbered() }
 	return len(g.lookups) > 0 && !slices.ContainsFunc(g.lookups, heardMany)
