@@ -1,4 +1,4 @@
-# A founder that had started afresh vouched for the community that it joined (partly fixed)
+# A founder that had started afresh vouched for the community that it joined
 
 **Who found it.** A model that tested the operator's tools, on real processes.
 
@@ -16,7 +16,9 @@ It is then a newcomer like any other. A founder that the network file names keep
 
 **Cost.** A founder that is the only member, and is given a link whose peers are off or have lost their records, reports `store-lost` until one with records answers or its operator runs `forget --anew`.
 
-**What is open.** A new founder whose friends have open ports is not told apart from a member that was always there, and nor are those friends. That is `merged-member`.
-They are given no link, and nothing on the wire says which founding a member's records go back to. A cure would have a comparison name that founding, which changes the protocol. It was not built.
+**A founder whose friends have open ports** was the bug `merged-member`, which outlasted that fix. Its members told the sleepers that they had missed nothing, and filled seats in their roll calls.
+Now a member [stays new](../../roll-call-witnesses.md) until it has passed a roll call among 8 or more. It fills no seat until then, and ends no doubt of a member that has passed one.
 
-**Tests.** `TestAFounderThatHasStartedAfreshDoesNotSpeakForTheCommunityThatItJoins`. `TestTheMembersOfANewFounderDoNotSpeakForTheCommunityThatItJoins` is expected to fail.
+**What is left.** A new community that has grown to 8 members passes such a call by itself. If it is then merged with sleepers of the earlier one, its members should speak for that as before. This is from reading the code.
+
+**Tests.** `TestAFounderThatHasStartedAfreshDoesNotSpeakForTheCommunityThatItJoins` and `TestTheMembersOfANewFounderDoNotSpeakForTheCommunityThatItJoins`.

@@ -1,6 +1,6 @@
 # Two members who do not know who is missing outvote the one who does
 
-This is the open bug `outvoted-warning`.
+This was the bug `outvoted-warning`.
 
 **Found by** a model that tested the core, while it tried to break [the fix for newcomers](x-newcomers-forget-their-doubt.md).
 
@@ -20,6 +20,11 @@ Either way one member ends without a doubt, and its word then settles records fo
 In two, newcomers who repeated the warning came to be over three quarters of those heard, and `4*n > t.heard` then takes the one member who has counted for a liar.
 In the third a newcomer was lost, since it had caught up before it listed the founder, and was one of the key's two replicas.
 
-**Not tried.** A member could say that it cannot know who is missing, and so be left out of the vote. The liars' warnings would then weigh more after most members have lost their disks, which needs measuring.
+**Why the roll call did not cure it.** The two had no roll, or one of three members. A reader needs nobody's answer in a network that is too small to save, so they called nobody.
 
-**Tests.** `TestTwoMembersWhoNeverMetTheEveningsMembersDoNotOutvoteAWarning` and `TestTwoMembersWhoComeBackOnEmptyDisksDoNotOutvoteAWarning` are expected to fail. The script is `absences/warned`, with `--story=travellers` or `--story=emptied`.
+**Fix.** [A Pong now carries its member's roll](../../roll-call-witnesses.md). A node that has passed no call since its start goes by a larger roll if a voucher has it, or over a fifth of its list. The two then fail their calls.
+A member that has never passed a call among 8 or more, and fails for that reason, also marks its records as outdated. Members who have passed one do not let it end their doubts.
+
+**What is left.** If the one who knows is no voucher and at most a fifth of those who are on, it looks like a liar in a small club, which must not stop that club.
+
+**Tests.** The three in `outvoted_warning_test.go`, which check the old version too. The script `absences/warned` was not run again.
