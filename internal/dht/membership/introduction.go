@@ -62,7 +62,7 @@ func (b *Book) Expected() float64 { return b.expected }
 // Linked returns the link's size, or 0.
 func (b *Book) Linked() float64 { return b.linked }
 
-// ReturnedWith returns the usual size of the lists that Restore has just loaded, if the peer had been introduced, or else 0.
+// ReturnedWith returns the usual size that Restore has just loaded, if the peer had been introduced, or else 0.
 func (b *Book) ReturnedWith() float64 {
 	if !b.returned {
 		return 0
