@@ -46,7 +46,8 @@ That is 60% if all answer, and 42% on an ordinary day. So a partition that matte
 ## What is left open
 
 A glance is no proof. If nearly all of a key's holders are on the reader's side, and its polls have yet to fall, a page can lack an owner who has just been saved beyond the partition.
-With 1 of 24 holders beyond it, 5 of 56 idle readers gave such a page after a minute. With 2, 3 or 6 none did. That is the bug first-seconds, which no longer affects "not found" or networks of up to 128.
+With none of its 24 holders beyond it, 29 of 56 idle readers gave such a page at once, 16 after 30 s and 1 after 90 s. With one beyond, 3 to 6 did in the first minute, and with two none.
+That is the bug first-seconds, which no longer affects "not found" or networks of up to 128.
 To end it, have `Roll.Large` return false. That is the second row of the first table, and it breaks the brief's 99% on thin uplinks.
 
 ## Not tried

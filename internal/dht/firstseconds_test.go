@@ -121,9 +121,9 @@ func TestAPageIsNotCalledWholeAsALargeNetworkPartsAcrossItsHolders(t *testing.T)
 	}
 }
 
-// Neither the key's holders nor the few polls of an idle reader show the partition.
+// Neither the key's holders nor the polls show the partition yet.
 func TestAPageIsNotCalledWholeAsALargeNetworkPartsBesideItsHolders(t *testing.T) {
 	t.Parallel()
-	lacking := pagesAsItParts(t, 1, time.Minute)
+	lacking := pagesAsItParts(t, 0, 0)
 	knownbug.Shows(t, "first-seconds", lacking > 0, "a page has no cursor, and lacks the owner beyond the partition")
 }
