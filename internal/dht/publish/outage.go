@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -60,7 +59,7 @@ func (o *offer) ifOutnumbered() *quorum.Write {
 	for i, r := range w.Replicas {
 		w.Replicas[i].Gone = !r.HasReplied()
 	}
-	if !errors.Is(w.Verdict(), quorum.ErrMayAllLie) {
+	if !quorum.IsForSilence(w.Verdict()) {
 		return nil
 	}
 	return w

@@ -171,7 +171,7 @@ func (ep *Endpoint) requestWith(pass wire.Pass, packet *wire.Packet, to wire.Con
 	ep.out.noteAsked(packet.ID, purpose, to.Key, packet.Body)
 	ep.bookUnanswered(purpose, to, size)
 	if size > 0 && purpose.Background() {
-		share := time.Duration(backgroundShare)
+		share := backgroundShare
 		if ep.Pressed != nil && ep.Pressed() {
 			share = pressedShare
 		}

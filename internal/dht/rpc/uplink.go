@@ -221,11 +221,11 @@ func (u *Uplink) Yields(now time.Time) time.Duration {
 }
 
 // SentInBackground books a request that Send has let through against background work's one part in share.
-func (u *Uplink) SentInBackground(now time.Time, bytes int, share time.Duration) {
+func (u *Uplink) SentInBackground(now time.Time, bytes, share int) {
 	if u == nil {
 		return
 	}
-	u.background.Spend(now, u.time(bytes)*share)
+	u.background.Spend(now, u.time(bytes)*time.Duration(share))
 	u.takeFromAnswers(now, bytes)
 }
 
