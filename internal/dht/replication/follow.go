@@ -225,7 +225,9 @@ func (ss *sources) ask(s *source) {
 			s.owes, s.shares = false, false
 		default:
 			s.heard, s.misses = r.env.Now(), 0
-			s.shares, s.radius = s.shares && shares(compared), compared.Radius
+			// What it has owed, it may now hold within its radius, as when it has only just got its place.
+			mayShare := s.shares || (s.owes && compared.Radius > s.radius)
+			s.shares, s.radius = mayShare && shares(compared), compared.Radius
 			ss.told(s, compared, radius)
 			r.askForProof(s, member)
 		}
