@@ -11,6 +11,7 @@ The runs were on e15cd0a3 and on builds of the following hour. A night was a sto
 - On a client, the status advises `forget` as it does on a founder. That changes only the client's own roll.
 - `find` does not print the reason of a time-out, although the API gives it.
 - While 4 of 12 members were upgraded, those four gave the versions from before the other eight's saved updates as settled. That build did not yet call the roll for "settled". The changelog says only that neither side finds what the other publishes.
+- Members who had stopped were still listed 32 minutes later, which is the lifetime of an announcement. This was not traced.
 - After a restore of a backup from 29c9538 or earlier, a key that was withdrawn in it and provided again later expires, as [in protocol 4](leads-operators-protocol-4.md).
 
 ## Only read
