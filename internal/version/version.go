@@ -8,7 +8,7 @@ import (
 )
 
 // latest is the first version in CHANGELOG.md. packaging/release reads it from here.
-const latest = "v0.2.0"
+const latest = "v0.3.0"
 
 // release is set by the linker in "make release".
 var release string

@@ -11,6 +11,11 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Keeping records
 
+- [A newcomer took its time from liars](holders/x-time-from-liars.md)
+- [Lookups time out while a sole holder hands over under the least cap (open)](holders/x-slow-handover.md)
+- [Newcomers and old rolls passed roll calls on a small side](holders/x-newcomers-fill-the-roll.md)
+- [A newcomer was one more witness for the liars](holders/x-newcomer-witness.md)
+- [A club whose folders had all moved settled its records too early](holders/moved-folders-settled.md)
 - [A relay never passed on a long record that shared its key with a short one](holders/x-relay-drops-long-beside-short.md)
 - [A member on a data folder of the first release waited for nobody](holders/first-format-missed-nobody.md)
 - [LM2: full holders vouched for keys whose records they had no room for](holders/lm2-full-holders-deny-saved.md)
@@ -71,6 +76,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Publishing
 
+- [A withdrawal is called saved on the smaller side of a partition](publishing/x-withdrawal-skips-roll.md)
+- [A renewal on the small side of a partition was called saved](publishing/x-renewal-on-a-small-side.md)
 - [CM3: the warning about an offer without an address gave way to a wrong one](publishing/cm3-warning-lasts-a-second.md)
 - [LM5: withdrawn keys used up a library's limit, and keys with their own URLs take kilobytes](publishing/lm5-limits-of-a-library.md)
 - [In a replica set of over 40 members, a record was called saved without the closest](publishing/x-dense-home-false-saved.md)
@@ -158,6 +165,12 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [A spot check calls a page whole during a partition](lookups/x-spot-check-skips-roll.md)
+- [A reader on a small side returns a withdrawn record as settled](lookups/x-small-side-settles.md)
+- [Newcomers on one side of a partition defeated the roll call](lookups/x-newcomers-on-a-small-side.md)
+- [A light client denies what is saved beyond a partition](lookups/x-light-clients-deny.md)
+- [A hot key's page can lack a new owner, and have no cursor](lookups/x-cached-whole.md)
+- [Members who count on both sides of a partition let a saved key be denied](lookups/x-both-sides.md)
 - [Placed IDs can deny a key while the members of a small network are slow](lookups/x-placed-and-slow.md)
 - [A lookup that began with a young list timed out though most members had answered](lookups/list-comes-of-age-during-a-lookup.md)
 - [LM3: a busy reader left live owners off a page, and called it whole](lookups/lm3-busy-reader-drops-owners.md)
@@ -241,6 +254,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Joining, links and addresses
 
+- [A club whose members all answer saves nothing, because a roll is too high](membership/x-roll-too-high.md)
+- [The last members to upgrade denied what the first had saved](membership/x-first-roll-after-upgrade.md)
+- [The wait for missing members outlasted the longest lifetime](membership/roll-waited-too-long.md)
+- [`forget` did not lower the roll](membership/forget-kept-the-roll.md)
 - [A fifth of the members chose a home's address by faking a pool](addresses/x-liars-faked-a-pool.md)
 - [Without DHCP, a client's stop withdrew the user's offer too](addresses/x-offer-ended-with-a-lease.md)
 - [A machine whose link had been down kept its old IPv6 address](addresses/x-reconnect-kept-old-ipv6.md)
@@ -333,6 +350,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Watches
 
+- [A watch on the small side of a partition went on denying a saved record](watches/x-watch-on-a-small-side.md)
 - [A watch that had once read later pages missed the notice of a change to its first](watches/x-later-pages-use-up-tokens.md)
 - [LM4: many callers of the same keys kept their watches from ever settling](watches/lm4-shared-watches-never-settle.md)
 - [PG1: a watch that asked who is online did not cover the pages that decided its own](watches/pg1-watch-misses-online-provider.md)
@@ -345,6 +363,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Clocks
 
+- [Heavy loss ended a close count of clocks too soon](clocks/x-loss-ended-a-close-count.md)
 - [S8: a node whose clock was refused passed every health check](clocks/s8-refused-clock-looks-healthy.md)
 - [A slow clock had records saved that had already expired](clocks/x-slow-clock-saves-expired.md)
 - [T8: offers for once lost their lifetime to a slow clock or a partition](clocks/t8-once-shortened.md)
@@ -377,6 +396,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Overload and floods
 
+- [A single lookup waited for the roll calls of a list](overload/x-single-lookup-waited-for-pings.md)
+- [Roll calls filled the caps, and failing ones stormed](overload/roll-calls-stormed.md)
+- [A publish took over 20 s to fail in an outage](overload/publish-waited-out-an-outage.md)
+- [A running owner's library lapsed beside its lookups](overload/library-lapses.md)
 - [Warnings from a slow start kept lookups open though most members had answered](overload/warnings-outweigh-a-majority.md)
 - [LM1: renewed records expired while their owner imported a list](overload/lm1-import-displaces-renewals.md)
 - [New: a hot key's lookups failed among 20% liars](overload/x-hot-key-fails-among-liars.md)
@@ -403,6 +426,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Disks and logs
 
+- [A running node overwrote small files that had just been restored](disks/x-restored-small-files.md)
+- [After a late mount, the node kept the token of the bare mount point](disks/x-bare-mount-points-token.md)
 - [A block overwrote a blocklist that had just been restored](disks/x-block-overwrites-restored-list.md)
 - [A store that was being copied in was taken for damage](disks/x-half-copied-store.md)
 - [A linked identity or network file kept a node from starting](disks/x-linked-files-stop-the-start.md)
@@ -446,6 +471,9 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [Five bugs that random changes have shown](leases/random-changes.md)
+- [An announce that waited for its handshake overrode a later one](leases/earlier-announce-overrides-later.md)
+- [The torrents of a client that had quit stayed published](leases/client-quits-without-a-word.md)
 - [BT4: a torrent that is paused during its first announce stays published](leases/bt4-paused-during-first-announce.md)
 - [One refused handshake by uTP left a torrent unpublished](leases/one-handshake-by-utp.md)
 - [A slow aria2 without metadata was published as a seed](leases/slow-aria2-called-a-seed.md)
@@ -528,6 +556,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## VPNs and the local doors
 
+- [An IPNS update whose caller hung up withdrew the saved name](vpns-and-doors/x-hung-up-caller-withdraws-name.md)
 - [A client that was withheld for its home's IPv6 address was published](vpns-and-doors/x-half-covered-was-published.md)
 - [AD3: after a move, an offer took the programs' leases out of the record](vpns-and-doors/ad3-offer-drops-undecided-leases.md)
 - [The upgrade published torrents that had been withheld for a VPN](vpns-and-doors/upgrade-published-withheld.md)
@@ -591,6 +620,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Commands, the Go library and packages
 
+- [The status did not say why a community could not save](commands/x-status-hides-the-roll.md)
+- [A pointer was not changed or withdrawn by its printed name](commands/x-pointer-by-its-name.md)
+- [A gateway's page said "Not found" of a version 2 info hash](commands/x-gateway-page-denies-v2-hash.md)
+- [A test lookup that was refused as busy made the node look healthy](commands/x-busy-test-looks-healthy.md)
 - [`find` printed a plus for a space in a path](commands/x-find-shows-plus-for-space.md)
 - [CM1: a changing file was provided under a hash that it never had](commands/cm1-file-changes-while-hashed.md)
 - [CM1: a URL lost its joiners, and a multiaddr its plus](commands/cm1-paths-are-altered.md)
@@ -651,6 +684,13 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Sharing and fetching files
 
+- [Withdrawing a shared folder ended the offer of a file elsewhere](files/x-withdrawn-folder-ends-offer.md)
+- [`share` served a resume file with the key to a private tracker](files/x-resume-file-is-served.md)
+- [`rare` miscounted the providers of torrents](files/x-rare-miscounts.md)
+- [A long name with spaces was published at a wrong URL](files/x-long-name-gets-plus.md)
+- [A folder that gave up a label withdrew another folder's catalogue](files/x-label-withdraws-anothers-catalogue.md)
+- [The JavaScript client gave a wrong URL for some long names](files/x-javascript-alters-a-path.md)
+- [A catalogue that was deleted just after it was written stayed published](files/x-erased-catalogue.md)
 - [A share that was stopped after its link had changed left the former folder published](files/x-stop-after-a-new-link.md)
 - [A file that 16 other folders had kept a share from withdrawing anything](files/x-common-file-stops-share.md)
 - [A dead link erased a partial download, and a dozen kept a good provider from delivering](files/x-dead-links-spoil-a-download.md)
