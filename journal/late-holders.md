@@ -99,3 +99,18 @@ After a plain partition of 130 s among 30 members, all 47 failing watches recove
 From the code, two things hold a watch back. Its caller waits 128 s after a fourth failure in a row, and 17 minutes after a fifth. Its polls wait until the failed lookups are paid for at 850 bytes a second.
 I tried making those cheaper, by not reading an unsure home again for a watch that is already failing. That did not help: 22 of 33 took over 60 s, on busier cores.
 The smallest cure left is to forgive the polls' debt beyond `probeGap`. It was not built, since it would give up the bound of 1 kB a second in an outage.
+
+## The second attempt
+
+This one is in the product, in `replication/backups.go`. It applies only to a member that is just back on a backup, and only until a minute has passed and missed versions have stopped coming. A late reply earns a liar nothing.
+
+1. Each source that it awaits has 10 s for a reply, so that it can be pulled from.
+2. While those who have kept their records and are heard out are at most a fifth, they outvote nobody who may have run.
+3. It tells readers of its backup, also while it is catching up. If most do, a third of the replicas must have no doubt, where 3 were enough.
+
+The test then showed an older bug. A holder that has no place yet owes all its records, and shares none. Once it had a place it owed nothing, and its neighbours dropped it without pulling. They now compare with a source whose radius has grown.
+
+`TestLiarsDoNotOutvoteASoleHolderWhoAnswersLate` reads at a client and at the members from the first second on, with delays of 2.5, 3.5 and 8 s, beside two liars and beside five. It passed on 8 seeds.
+[The cost](roll-call-witnesses.md#what-it-costs) is that records can be unconfirmed for about a minute after most members have been restored. **The histories on real nodes were not run again.**
+
+A holder that is over 10 s late, or brings nothing in the first minute, is still outvoted. Until then it looks like a member that has died or a liar that stalls, and both are there on any day. Waiting until it lapses would be safe, and would cost up to 32 minutes after each such restore.
