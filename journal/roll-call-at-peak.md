@@ -75,6 +75,21 @@ So the final rule goes on waiting while at most a third answer. It also drops it
 - **Booking the pings against the answers' share** of the cap, so that the peers around hot keys would not refuse their own users. The outage had 96.3% against 95.8%, and the return 96.9% against 98.5%.
 - **Other shares.** With an eighth, the small run's outage had 95.0% and a p99 of 1.7 s afterwards. A twentieth had 97.1% and 3.3 s.
 
+## On real processes
+
+One history with large stores ran, with the options and seed of 7710007: 24 nodes, 6 liars, 24,000 long records, a kill and a pause. Its build had the first two bounds and the cure for lapses, and its two cores were 95% busy.
+
+| On a healed network | At 48d5d43a | Now |
+|---|---|---|
+| Lookups of saved keys that failed or took over 5 s | 34 of 658 | 1 of 683 |
+| The same in lists | | 12 of 647, all late |
+| Absent keys | | 2 of 89 |
+| Publishes | | 0 of 306 |
+| `lapsed`, `never_saved` | 1, 0 | 0, 0 |
+
+The checker still exits with 1, for three rules. I read one `invented` of 13: an unconfirmed pointer had the right value, and `"addresses": []` where a settled one has no such field. The 40 of `held_order_in_a_vault` and three answers of 409 to IPNS names were not read.
+`make peak` and the audit were not run.
+
 ## What is left
 
 - Nothing was deleted from the older rules. `MayAllLie` asks whether the signers are honest, which a roll call does not show. `ebb.go`, `savingStops` and `LeastToDeny` were not tried.
