@@ -68,7 +68,11 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [split.md](split.md) | Telling an outage from a partition: the smaller side does not save, and a census decides close calls. Also newcomers and light clients among liars. *In part superseded* by [sides.md](sides.md) |
 | [sides.md](sides.md) | A reader's bar that follows from the writer's, fresh counts, and what members say is usual |
 | [denials.md](denials.md) | False denials in partitions that the bar alone did not end, and a second reading of the census |
-| [roll-call.md](roll-call.md) | Writers and readers that always meet. It is begun, and is not in the product yet |
+| [roll-call.md](roll-call.md) | Writers and readers that always meet, and equal bars against a low one for the writer. It replaces the census of the three pages above |
+| [glance.md](glance.md) | Making the roll call cheap enough, and what that leaves open |
+| [roll-call-witnesses.md](roll-call-witnesses.md) | Who counts in a roll call |
+| [settled.md](settled.md) | The roll call for light clients, spot checks, settled records and withdrawals |
+| [roll-call-at-peak.md](roll-call-at-peak.md) | What the roll call cost at peak, and the bounds on that |
 | [paging-in-the-core.md](paging-in-the-core.md) | One place that says "not found" or "no more", hybrid torrents, and what clients do with unconfirmed providers |
 | [thinned-homes.md](thinned-homes.md) | Telling a home that an outage has thinned from a dead one, and lookups under heavy loss |
 | [look-alike-histories.md](look-alike-histories.md) | What a reader can and cannot tell apart. *In part superseded* by [verdict.md](verdict.md) |
@@ -209,6 +213,7 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 
 | Page | Subject |
 |---|---|
+| [reviews.md](reviews.md) | Asking a BitTorrent client what it runs |
 | [clients.md](clients.md) † | Publishing for BitTorrent and IPFS programs |
 | [bittorrent.md](bittorrent.md) | BitTorrent as people run it |
 | [client-habits.md](client-habits.md) | Making up for the habits of BitTorrent clients |
@@ -316,3 +321,7 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [test-changes/check-since-48d5d43a.md](test-changes/check-since-48d5d43a.md) | The same since 48d5d43a, and which of the new limits are bugs |
 | [test-changes/checked-since-676ef0fa.md](test-changes/checked-since-676ef0fa.md) | The same since 676ef0fa |
 | [test-changes/checked-since-1b7f746a.md](test-changes/checked-since-1b7f746a.md) | The same since 1b7f746a, with the limits for absentees and partitions |
+| [test-changes/roll-call.md](test-changes/roll-call.md) | The core's tests that the roll call changed |
+| [test-changes/settled.md](test-changes/settled.md) | The tests and the lab's rules that changed when it came to back every answer |
+| [test-changes/holders-since-the-roll-call.md](test-changes/holders-since-the-roll-call.md) | The tests of holders that changed with its witnesses |
+| [test-changes/tracker-reviews.md](test-changes/tracker-reviews.md) | The tests that changed with the tracker's reviews |

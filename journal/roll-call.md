@@ -1,7 +1,18 @@
 # The roll call
 
-**This work is not in the product yet.** It is commit 1e18f3db, called "the branch" below, which is in the history although none of its files was taken. `git diff ed959d08 1e18f3db -- . ':!journal/roll-call.md' | git apply --3way` brings it back. Its heart is built, and [the next steps](#next-steps) say how to land it.
-It follows [sides.md](sides.md) and [denials.md](denials.md). Every figure is simulated and from before the branch's last merge of main, and "census" is the rule of 46615e54. Nothing has run on real processes.
+This page has the roll call as it was first built, in commit 1e18f3db, which is called "the branch" below. The patches in `lab/rollcall` apply to that commit. Every figure here is simulated, and "census" is the rule of 46615e54.
+It follows [sides.md](sides.md) and [denials.md](denials.md). These pages have what changed before it was released.
+
+| Page | What it changes here |
+|---|---|
+| [glance.md](glance.md) | The waits are halved, and a large network's pages with records call the roll only on a hint |
+| [roll-call-witnesses.md](roll-call-witnesses.md) | Who counts, and when the roll falls. It deals with the holes that are listed below |
+| [settled.md](settled.md) | Light clients, spot checks, withdrawals and settled records |
+| [roll-call-at-peak.md](roll-call-at-peak.md) | What failing and repeated calls may cost |
+| [test-changes/roll-call.md](test-changes/roll-call.md) | The tests that failed on the branch |
+| [bugs/lookups/x-both-sides.md](bugs/lookups/x-both-sides.md) | Why the rule holds only for two fixed sides |
+
+**Clubs with shifts were decided against.** A shift of under three fifths no longer saves. A signed notice of a clean stop could take a member off the roll safely, but that is a new message with its own ways to lie, and a laptop that is shut sends none.
 
 ## The problem
 
@@ -169,14 +180,3 @@ These holes are from reasoning alone.
 - A member with an old, small roll that returns to the small side of a long partition passes by that roll. So does a side of members who missed a fall of the roll.
 - After a long partition a call can pass before the reader lists the far holders again. The runs of 50 minutes went on for nearly three more, and showed no denial.
 - Members of the other IP version are taken to answer as the rest do, and a bare "busy" counts even from a member that has lost its disk.
-
-## Next steps
-
-1. **Merge main, and decide about clubs with shifts.** Nine of 20 who are alone every evening no longer save, and about half of the failing tests are such stories. A signed notice of a clean stop could take a member off the roll safely, since it is then on no side. Without that, it is a cost to record.
-2. **Replace the 42 tests,** with one helper that accepts a findable record where the story needs only that. Where a test shows a limit of `docs/limits/`, the limit has probably gone: assert "not saved" and delete its row. Then the other tests that are at fault.
-3. **Mend the code's faults** in the table, with the storm first. A failed call could stand for longer while the polls show no recovery.
-4. **Run all the rest,** and then `promise-1k`, `as-deployed`, `third-return`, `library-1k`, `make zones` and a busy node. Waits and bytes have doubled, so expect missed bounds. If they cannot be met, land with `sampled-pages.patch` and leave first-seconds open.
-5. **Give the Pong a new protocol version** if protocol 4 has been released. Its two bytes have a new meaning, which each build would misread in the other's.
-6. **Take the excuse for partitions out of the checker** (`looksLikeLeaving` in `lab/check/denied.go`), and run fresh soak seeds and a partition on real processes.
-7. Build what is listed above, with "settled" and light clients first. Then see whether the roll can replace `membership/ebb.go`, `replication.savingStops`, `View.LeastToDeny` and `Write.MayAllLie`.
-8. Rewrite `docs/design/lookup.md`, `docs/limits/`, `docs/bugs.md` and the glossary, which still describe the census. Give a failed roll call an error of its own, in place of `ErrMayAllLie`.
