@@ -44,7 +44,7 @@ func (m *modelTorrent) toggle() time.Duration {
 	} else if m.hasStarted {
 		m.send("stopped")
 	}
-	return []time.Duration{100, 400, 1000, 2000, 5000, 11_000, 40_000}[m.dice.IntN(7)] * time.Millisecond
+	return time.Duration([]int{100, 400, 1000, 2000, 5000, 11_000, 40_000}[m.dice.IntN(7)]) * time.Millisecond
 }
 
 func (m *modelTorrent) send(event string) {

@@ -5,7 +5,7 @@ restarted. --client=NAME plays one of qbittorrent, transmission, aria2, rtorrent
 --seed and --torrents set the rest. --control leaves out the faults.
 
 The node cannot ask about a torrent that was started while it was off, nor tell whether Transmission has paused one.
-Those must be right once the client has tried again. journal/reviews.md has the reasons.
+aria2 is slow to answer. Those must be right within six minutes more. journal/reviews.md has the reasons.
 """
 
 import base64
@@ -110,7 +110,7 @@ class WithRtorrent:
         return {h.lower() for h, runs in self.call("d.multicall2", "", "main", "d.hash=", "d.is_active=") if runs}
 
 
-CLIENTS = {"qbittorrent": WithQBittorrent, "transmission": WithTransmission, "aria2": WithAria2, "rtorrent": WithRtorrent}
+CLIENTS = dict(qbittorrent=WithQBittorrent, transmission=WithTransmission, aria2=WithAria2, rtorrent=WithRtorrent)
 
 
 def trouble(node, dice, began, outages):
@@ -161,9 +161,9 @@ def torrents_story(name, machine, reader, dice, control):
         return [t for t, is_found in zip(some, found) if is_found != (t.hash in runs)]
 
     def is_unheard(t):
-        """Whether the node was off for a change that only the client can bring up again."""
+        """Whether the node was off for a change that it cannot soon ask about."""
         last = max([at for at, _, other in plan if other is t], default=-PLAY)
-        can_be_asked = t.hash not in runs and name != "transmission"
+        can_be_asked = t.hash not in runs and name in ("qbittorrent", "rtorrent")
         return not can_be_asked and any(start - LAG < last < end for start, end in outages)
 
     wrong = wrong_among(torrents + private)
