@@ -40,6 +40,18 @@ One mistake remains possible: a libtorrent that is over its limit with uTP peers
 `clients/random_changes` gives each torrent its own series of adding, pausing, resuming and removing for 70 s, while the node is paused, killed and restarted for 1 to 8 s each. It found [five bugs](bugs/leases/random-changes.md).
 A model of libtorrent's announcer does the same in virtual time, as `TestAMinuteAfterRandomPausesAndResumesJustWhatRunsIsPublished`. It has no restart, and passed on 120 seeds.
 
+These are real processes on two shared cores, with seed 3. The second column counts torrents that were wrong after a minute, though their last change came while the node was on.
+
+| Program | Wrong after a minute | Changed in an outage, and wrong after a minute | Of those, wrong six minutes later |
+|---|---|---|---|
+| qBittorrent, 1,000 torrents, two runs | 1 and 0 | 1 and 0 | 0 |
+| Transmission, 1,000 | 0 | 2 | 1 |
+| rtorrent, 1,000 | 0 | 0 | 0 |
+| aria2, 200 | 0 | 14 | 0 |
+| Kubo, 80 files and 10 names | 0 | 0 | 0 |
+
+aria2 takes so few connections that its review after a restart covers about one torrent in two seconds, so it was not tried with 1,000.
+
 ## Cost
 
 Each start takes a second handshake, but aria2's, and so does each announce of libtorrent's that made a lookup. A stop of libtorrent's waits up to 2 s for one. Each client on loopback gets one connection every 30 s.

@@ -98,3 +98,13 @@ func TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline(t *testing.T) {
 			"the client is given the absent seeder, and after failing there dials it only by uTP")
 	})
 }
+
+func TestATorrentThatTransmissionResumesBehindAFailedStopIsPublished(t *testing.T) {
+	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		tracker.room.serves = tracker.room.has
+		// Its start and its first stop came while the node was off. It repeats only the stop.
+		get(tracker, stop, "User-Agent", "Transmission/3.00")
+		time.Sleep(10 * time.Minute)
+		knownbug.Shows(t, "dropped-start", leased(tracker) == 0, "the torrent runs, and is not published")
+	})
+}

@@ -113,6 +113,10 @@ func (t *Tracker) start(
 
 func (t *Tracker) hold(ctx context.Context, a announce, l lease.Lease) (interval time.Duration, err error) {
 	l.Kept = t.gate.Kept(l.Source)
+	// A download that rtorrent ends is renewed without announces, so a forgery must not pass off a seed as one.
+	if a.program == "rtorrent" && l.Partial && l.At.IsValid() {
+		l.Partial = !t.hasAll(ctx, l.At, a.hash)
+	}
 	running, again, full := t.room.hold(ctx, a.key(), l)
 	if errors.Is(full, lease.ErrOvertaken) {
 		return minInterval, nil

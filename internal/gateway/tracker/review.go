@@ -130,8 +130,11 @@ func (t *Tracker) carryOn(h lease.Held, q inquiry) {
 			}
 			return
 		}
-		h.Mute = h.Public
-		t.leases.Renew(h)
+		// A stranger could have forged the start and the stop, so this is only for what the user has chosen to share.
+		h.Mute = h.Public && t.node.Name(h.Key) != ""
+		if h.Mute {
+			t.leases.Renew(h)
+		}
 	case h.Mute:
 		t.leases.Renew(h)
 	case !h.Unanswered:

@@ -129,7 +129,8 @@ func TestAfterARestartOnlyAClientThatHasShakenHandsIsTakenAtItsDenial(t *testing
 func TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished(t *testing.T) {
 	story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
 		runs := switchable(tracker)
-		tracker.hasAll = tracker.room.has
+		ends := time.Now().Add(holdGap / 2)
+		tracker.hasAll = func(context.Context, netip.AddrPort, string) bool { return !time.Now().Before(ends) }
 		// rtorrent drops the request as its download ends, and never calls again a tracker that has not answered.
 		untilItEnds, cancel := context.WithTimeout(t.Context(), holdGap/2)
 		defer cancel()
@@ -237,7 +238,9 @@ func TestATorrentWhoseStartTransmissionHasDroppedIsPublishedForJustAsLongAsItRun
 		"its stop takes a while":       {time.Second, time.Minute, 0},
 		"it is paused, and that fails": {time.Hour, time.Hour + lifetime, 0},
 	} {
-		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+		story(t, func(t *testing.T, node *fakeNode, tracker *Tracker) {
+			a, _ := parseAnnounce(httptest.NewRequest(http.MethodGet, "/?"+started, nil))
+			node.names = map[lanternway.Key]string{a.key(): "attached"}
 			runs, ends := switchable(tracker), time.Now().Add(c.servesFor)
 			tracker.room.serves = func(context.Context, netip.AddrPort, string) bool { return time.Now().Before(ends) }
 			get(tracker, started, "User-Agent", "Transmission/3.00")
@@ -296,6 +299,20 @@ func TestAnAnnounceThatAStoppingNodeDropsIsAnsweredWithAFailure(t *testing.T) {
 			tracker.gate = stoppingGate{}
 			if got := get(tracker, started, "User-Agent", agent).Body.String(); !strings.Contains(got, "failure reason") {
 				t.Errorf("%s gets %q", agent, got)
+			}
+		})
+	}
+}
+
+func TestAForgeryOfATorrentThatTheClientSeedsIsNotRenewed(t *testing.T) {
+	for agent, queries := range map[string][]string{"rtorrent/0.9.8": {download}, "Transmission/3.00": {started, stop}} {
+		story(t, func(t *testing.T, _ *fakeNode, tracker *Tracker) {
+			tracker.hasAll, tracker.room.serves = tracker.room.has, tracker.room.has
+			for _, query := range queries {
+				get(tracker, query, "User-Agent", agent)
+			}
+			if time.Sleep(lifetime + time.Minute); leased(tracker) > 0 {
+				t.Errorf("it is still published for %s", agent)
 			}
 		})
 	}

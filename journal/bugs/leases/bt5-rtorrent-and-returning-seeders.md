@@ -7,6 +7,7 @@ that has not answered it. That takes `pieces.hash.on_completion.set = no`. The s
 
 Now [a review](../../reviews.md) finds that it has every piece, publishes it as a seed, and renews it for as long as it shakes hands. Answering the first announce was not chosen, since that keeps rtorrent away for five minutes.
 The cost is that disabling the tracker no longer ends such a seed, though stopping it and `lanternway withdraw` do. A bitfield does not show whether up to seven last pieces are missing. Such a download counts as a seed until its next try.
+So that a forged announce is not renewed in this way, a torrent that has every piece when it announces is no download. A forgery for one that rtorrent is fetching, and finishes within 40 minutes, still is.
 
 **The returning seeder.** libtorrent is given the absent seeder, and fails by uTP and then by TCP. When the node names it again, it dials twice by uTP, which aria2 lacks.
 `peer_connection::fast_reconnect` hurries only two dials for each peer, and those are then spent. The dial by TCP is due three minutes later, and the node used to name the peer again before that, which was its third failure and its last.
@@ -17,4 +18,4 @@ The cost is that a peer who has failed before is named again after 192 s, and no
 **What is left.** A minute is promised. No message of a peer's makes libtorrent dial by TCP or forget a failure, and only a tracker's answer lowers the count, every five minutes. If the seeder's machine is away for minutes, the tries are still used up.
 Leaving offline owners out of the answer would hide a client that runs while its node is off. The node could try each seeder's port first, but it would then dial strangers outside the client's VPN or interface. Neither was built.
 
-**Tests.** `TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished` and `TestLibtorrentIsLeftToTryTCPAtASeederThatHasComeBack`. `TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline` is expected to fail.
+**Tests.** `TestATorrentThatRtorrentEndsDuringItsFirstAnnounceStaysPublished`, `TestAForgeryOfATorrentThatTheClientSeedsIsNotRenewed` and `TestLibtorrentIsLeftToTryTCPAtASeederThatHasComeBack`. `TestAWaitingLibtorrentKeepsItsTriesForASeederThatIsOffline` is expected to fail.
