@@ -110,7 +110,12 @@ class WithRtorrent:
         return {h.lower() for h, runs in self.call("d.multicall2", "", "main", "d.hash=", "d.is_active=") if runs}
 
 
-CLIENTS = dict(qbittorrent=WithQBittorrent, transmission=WithTransmission, aria2=WithAria2, rtorrent=WithRtorrent)
+CLIENTS = {
+    "qbittorrent": WithQBittorrent,
+    "transmission": WithTransmission,
+    "aria2": WithAria2,
+    "rtorrent": WithRtorrent,
+}
 
 
 def trouble(node, dice, began, outages):
