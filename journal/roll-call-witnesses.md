@@ -52,6 +52,21 @@ These runs have 60 members, churn, 5% blocked pairs and a fifth of liars, for 12
 
 The shares are over the whole run, with the fault in it. A Pong is 4 bytes longer. A network of under 8 members now pings them before each denial.
 
+### A bound that is missed
+
+This is the open bug `slow-homecoming`. When 45 members come back to much that they lack, under the lowest upload cap, at most 200 of 601 lookups should time out a minute later. None was denied in any run.
+
+| Build | Time-outs on seeds 0 to 3 |
+|---|---|
+| Protocol 4 | 170, 159, 173, 85 |
+| The roll call, at 2486be6d | 138, 254, 273, 224 |
+| With these rules and the day's other changes | 333 on seed 0 |
+| And a failed review is repeated only after two minutes | 235 on seed 0 |
+| And a review may use a round of the last ten seconds | 421, 269, 323, 201 |
+| And an overloaded reader calls only once its lookup has settled | 223, 232, 300, 228 |
+
+The last three were not kept, since none meets the bound and the seeds differ by more than they do. Most time-outs say that the holders are catching up. The likely cause is that pings take the cap from that.
+
 ## What is left
 
 These are from reasoning, and nobody else has checked them.
