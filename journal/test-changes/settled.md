@@ -62,3 +62,4 @@ The product gives that error only where it would have settled before. So each te
 |---|---|
 | `lost` in `lab/check` | An unconfirmed record is no miss where the honest members within the reader's reach are at most 38% of the most that were listed together. The record must still be shown. Two new cases of `TestAnUnconfirmedRecordIsLostUnlessMostOfItsHomeWasAway` have two thirds and a half gone |
 | A collapse in `lab/storm` | A lookup with unconfirmed records and the reason `network_split` does not count as failed. It was a success when the rule was made. Without this, seeds 12402, 10357, 1090130, 10063, 10044, 50695 and 51156 were stopped as storms. Its packets still count, and it is no success in any figure |
+| The script `partitions/withdrawal_is_marked` | It cuts off 8 of 22 in place of 9, since 13 can no longer save the withdrawal. What it checks is the same |

@@ -9,7 +9,7 @@
 **Fix.** A reader must hear over a third of the roll to settle a record. Otherwise it finds the record as before, and hands it over as unconfirmed, with the reason `network_split`.
 [settled.md](../../settled.md#a-small-side-settles-nothing) has the bar's reasons, the cost, and what no bar can cure.
 
-**Test.** `TestAReaderThatIsCutOffWithFourOfTwelveDoesNotSettleAWithdrawnRecord`, for a member and a light client, before and after the far side has lapsed.
+**Test.** `TestAReaderThatIsCutOffWithFourOfTwelveDoesNotSettleAWithdrawnRecord`, for a member and a light client, before and after the far side has lapsed. The script is `partitions/small_side_settles`.
 
 **The fix caused a bug,** which a model that tested the core found by reading. A call that passed this low bar ended the peer's suspicion of a partition, so its next page of providers could be spared the roll call.
 Only a reader's or a writer's bar ends it now. `TestPassingTheBarToSettleLiftsNoSuspicionOfAPartition` shows that.

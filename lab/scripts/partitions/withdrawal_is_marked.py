@@ -3,8 +3,8 @@
 A reader is shown a withdrawal, and says "not found". Later it can reach only holders who missed the withdrawal. It
 must not go back to the older version.
 
-The nine who are cut off could have saved another owner's record, so the reader may time out as network_split in
-place of saying "not found". It must still have been shown the withdrawal.
+Eight of 22 are cut off, which is the most that lets the rest save. If another misses the reader's roll call, it may
+time out as network_split in place of saying "not found". It must still have been shown the withdrawal.
 
 --control makes the second version an update.
 """
@@ -18,7 +18,7 @@ from harness import Setup, run, say
 def main(net, control):
     nodes = net.grow(22)
     net.settle()
-    owner, reader, behind, key = nodes[0], net.new(), nodes[13:], harness.key("k")
+    owner, reader, behind, key = nodes[0], net.new(), nodes[14:], harness.key("k")
     net.replies_only([reader])  # So it holds nothing itself.
     net.grow([reader])
     code, first = owner.put(key, [harness.address(1)])
@@ -34,7 +34,7 @@ def main(net, control):
     split = code == 504 and a.get("reason") == "network_split" and held > 0
     if code != (200 if control else 404) and (control or not split):
         raise Setup("the reader did not get the second version")
-    for node in nodes[:13]:
+    for node in nodes[:14]:
         node.kill()
     mend()
     for _ in range(10):
