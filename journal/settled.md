@@ -84,4 +84,16 @@ A withdrawal takes the writer's roll call like any record. A failed call has its
 ## Soak seeds
 
 98 fresh seeds of up to 100 peers ran on the first build of the roll call, under the checker without its excuse for partitions: 54 ordinary ones, 8 at home and 36 at night. None had a wrong answer.
-Seeds 2810000 and 2810024 ended with `lost` records, which were unconfirmed as `holders_catching_up` long after most members had come back on backups. That is the open fault of seed 2083171. Seed 810073 stormed while its network was being founded.
+Seeds 2810000 and 2810024 ended with `lost` records, which were unconfirmed as `holders_catching_up` long after most members had come back on backups. That is the open fault of seed 2083171. Seed 810073 stormed while its network was being founded, and passes since.
+
+186 more, of up to 50 peers, ran on 50254a65, which has all of the above: 141 ordinary ones, 12 at home and 33 at night. Eight failed. None was `stale` or `false_saved`.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 830180 | 111 `denied` | **The liars are a fifth of the peers, and 6 of the 22 members,** since a third of the honest peers are behind NATs. With their help both sides of a partition pass, with 15 and 13. The bars allow for a fifth of the members, and the brief for a fifth of the IDs |
+| 840025 | 15 `denied` | In the one that was traced, the saved version had expired during a partition, and its owner had renewed it on the smaller side. The history has no renewals, so the checker takes such an owner for live and saved. It needs to know whether a renewal was called saved |
+| 2830010 | 2 `denied` | Four fifths of the members had just come back on backups, and only liars could answer for the key. Commit 6c279caf denies 3 |
+| 2830034 | 1 `denied` | All members went back to backups 2 s after the save. Commit 6c279caf denies 2. This was not traced further |
+| 1830010 | 17 `lost` | Half of the members had died, under heavy churn, and records were unconfirmed as `network_split`. Probably newcomers made up for them in the checker's count, and not in the roll call's |
+| 1830017 | 9 `lost` | A reader's calls broke at once after clocks had jumped. This was not traced |
+| 1830004, 830096 | Storms | The first has the lowest upload cap, and storms at 6c279caf too. The second was not traced |
