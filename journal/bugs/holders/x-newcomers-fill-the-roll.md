@@ -10,4 +10,6 @@ Later ones were told by their link's maker that the network had four members, wh
 
 **Fix and cost.** See [the design](../../roll-call-witnesses.md). A link now speaks of its maker's roll, and a voucher lowers a link's count only if it is neither new nor short.
 
+On real processes, the half of ten is now refused its save.
+
 **Tests.** `roll_witnesses_test.go`, and both seeds, which are now in `lab/soak/testdata`. Seed 2083036, in which a client woke among liars, passed at the first run with this fix. I did not check whether the roll call alone had cured it.

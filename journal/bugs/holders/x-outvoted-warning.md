@@ -27,4 +27,4 @@ A member that has never passed a call among 8 or more, and fails for that reason
 
 **What is left.** If the one who knows is no voucher and at most a fifth of those who are on, it looks like a liar in a small club, which must not stop that club.
 
-**Tests.** The three in `outvoted_warning_test.go`, which check the old version too. The script `absences/warned` was not run again.
+**Tests.** The three in `outvoted_warning_test.go`, which check the old version too. On real processes, `absences/warned` passed once with `--story=travellers`, and three times with `--story=emptied`, of which two had round trips of 60 ms.
