@@ -45,6 +45,17 @@ These are the shares of the lookups of saved keys that succeeded. Each row inclu
 **A quarter of the absent keys and publishes fail there, and that is open.** About 66% of the listed members answer, and a full panel needs 64.6%. A peer keeps its panel, so the same peers fail each time.
 A larger panel would pass, but it has more addresses than a home's router has room for.
 
+`peak-faults`, which `make peak` runs, was simulated whole. Both builds miss its bounds after half of the members have returned.
+
+| | Census | Now |
+|---|---|---|
+| Saved keys right within 5 s, where 96% are asked | 96.6% | 95.6% |
+| Absent keys that succeed | 87.2% | 88.2% |
+| Publishes saved | 97.8% | 88.8% |
+| p99 of saved keys 10 s after the four smaller faults | 0.7 to 0.9 s | 2.0 to 2.4 s |
+
+**At that load four in five pages with records have a cursor even between the faults,** with the reason `network_split`. A round of all 125 members uses up the pings' share for 2 s.
+
 ## A call that fails for hours
 
 In soak seed 166b, 40 of 68 members answer and a reader needs 41. Each peer repeated three waves every 5 s, and the traffic was 4.4 times the calm rate. With the census it was about 2.6, and the limit is 3.
