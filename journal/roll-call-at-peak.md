@@ -54,7 +54,8 @@ A larger panel would pass, but it has more addresses than a home's router has ro
 | Publishes saved | 97.8% | 88.8% |
 | p99 of saved keys 10 s after the four smaller faults | 0.7 to 0.9 s | 2.0 to 2.4 s |
 
-**At that load four in five pages with records have a cursor even between the faults,** with the reason `network_split`. A round of all 125 members uses up the pings' share for 2 s.
+**In those runs four in five pages with records had a cursor even between the faults.** That was my mistake: a reader left the round that had just begun for it, because the next one was far off.
+With that mended, the small run has cursors on at most 3% of them during the outage, and on none afterwards. Its outage then has 98.1% in place of 98.9%, and the p99 afterwards is 2.2 s in place of 1.9. The tables of this page are from before.
 
 ## A call that fails for hours
 

@@ -79,7 +79,7 @@ func (l *Lookup) attendance() attendance {
 // lacksRoomToCall reports whether a page with records is better off with a cursor. It is if the call would be dear, or
 // the peer's uplink is dropping packets, so that pings would only displace records.
 func (l *Lookup) lacksRoomToCall() bool {
-	return (l.stage == uncalled && l.Endpoint.Overload() == rpc.Link) || (l.Roll != nil && l.Roll.Dear(l.job))
+	return (l.stage == uncalled && l.Endpoint.Overload() == rpc.Link) || (l.Roll != nil && l.Roll.Dear(l.job, l.began))
 }
 
 // callRoll calls it, unless that has been done.

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 )
@@ -12,11 +13,11 @@ const fairPanel, fairWait = 4 * firstPanel, rpc.ReplyWait / 2
 
 // Dear reports whether a reader's call takes more than a fairPanel, or a long wait for its turn. That is so just when
 // the network can least bear it, so a reader that has records to return does without.
-func (r *Roll) Dear(job *rpc.Job) bool {
-	if r.ep.RollWait(job) > fairWait {
+func (r *Roll) Dear(job *rpc.Job, since time.Time) bool {
+	d := r.latest
+	if needsAnother := d == nil || d.began.Before(since); needsAnother && r.ep.RollWait(job) > fairWait {
 		return true
 	}
-	d := r.latest
 	if d == nil || d.everyone || d.seats <= firstPanel {
 		return false
 	}
@@ -26,7 +27,7 @@ func (r *Roll) Dear(job *rpc.Job) bool {
 // warn lets the callers reconsider before a panel grows for their sake.
 func (r *Roll) warn() {
 	for _, c := range slices.Clone(r.callers) {
-		if reconsider := c.Reconsider; reconsider != nil && r.Dear(c.Job) && slices.Contains(r.callers, c) {
+		if reconsider := c.Reconsider; reconsider != nil && r.Dear(c.Job, c.Since) && slices.Contains(r.callers, c) {
 			c.Reconsider = nil
 			reconsider()
 		}
