@@ -110,6 +110,7 @@ func TestATorrentWhoseAnnounceHasFailedIsPublishedForJustAsLongAsItRuns(t *testi
 
 func TestADownloadWhoseAnnounceHasFailedIsFollowedAfterARestart(t *testing.T) {
 	story(t, func(t *testing.T, node *fakeNode, before *Tracker) {
+		time.Sleep(2 * loadTime) // The first tracker's own review after its start would follow the copy too.
 		node.doubts()
 		get(before, download+"&downloaded=1", "User-Agent", "qBittorrent/4.5.2")
 		synctest.Wait()
