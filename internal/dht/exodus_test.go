@@ -23,6 +23,17 @@ func TestABriefRecordIsSavedInAHomeThatHasMostlyLeft(t *testing.T) {
 // The 34 who are left are the fewest that save.
 func TestARestartedOwnerConfirmsALibraryThoughTwoFifthsOfTheMembersHaveLeft(t *testing.T) {
 	t.Parallel()
+	confirmLibrary(t, 34, 0)
+}
+
+// Its keys were saved before. The owner's own address is signed anew, and 28 cannot save that.
+func TestARestartedOwnerConfirmsALibraryThoughHalfOfTheMembersHaveLeft(t *testing.T) {
+	t.Parallel()
+	confirmLibrary(t, 28, 1)
+}
+
+// confirmLibrary leaves so many of 56 members, and allows so many unsaved records.
+func confirmLibrary(t *testing.T, left, allowed int) {
 	const keys = 1000
 	w := newWorld(t, 56)
 	owner := w.nodes[1]
@@ -32,12 +43,12 @@ func TestARestartedOwnerConfirmsALibraryThoughTwoFifthsOfTheMembersHaveLeft(t *t
 	}
 	owner.await(owner.Entrust(owner.clock(), intents))
 	w.run(time.Minute)
-	kill(w.nodes[34:])
+	kill(w.nodes[left:])
 	owner.stop()
 	owner.adjust = func(cfg *Config) { cfg.UploadCap = 100_000 }
 	owner.start()
 	w.run(12 * time.Minute)
-	if unsaved := owner.publisher.Totals().Unsaved; unsaved > 0 {
+	if unsaved := owner.publisher.Totals().Unsaved; unsaved > allowed {
 		t.Errorf("%d of %d keys are not confirmed", unsaved, keys)
 	}
 }

@@ -116,8 +116,10 @@ func pagesAsItParts(t *testing.T, beyond int, after time.Duration) (lacking int)
 
 func TestAPageIsNotCalledWholeAsALargeNetworkPartsAcrossItsHolders(t *testing.T) {
 	t.Parallel()
-	if lacking := pagesAsItParts(t, 10, time.Minute); lacking > 0 {
-		t.Errorf("%d pages have no cursor, and lack the owner beyond the partition", lacking)
+	for _, after := range []time.Duration{0, time.Minute} {
+		if lacking := pagesAsItParts(t, 10, after); lacking > 0 {
+			t.Errorf("after %v, %d pages have no cursor, and lack the owner beyond the partition", after, lacking)
+		}
 	}
 }
 

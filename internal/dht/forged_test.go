@@ -110,6 +110,7 @@ func TestAForgerCannotTakeAReadersShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSiege(t)
+			s.judgeInFull()
 			s.flood(from, true)
 			for range 5 {
 				s.reader.expectWithin(500*time.Millisecond, content(0), s.latest)
@@ -124,6 +125,7 @@ func TestAForgerCannotTakeAReadersShare(t *testing.T) {
 func TestAThousandHostsCannotKeepAReaderWaiting(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t)
+	s.judgeInFull()
 	s.flood(func(i int) netip.AddrPort { return inSubnet(i % 1000) }, false)
 	var calls []Call
 	for range 10 {
@@ -197,6 +199,7 @@ func TestAMemberDoesNotTakeThoseWhoCanStillSendForDead(t *testing.T) {
 		n.lets = nil
 	}
 	s.run(time.Minute)
+	s.judgeInFull()
 	member.expect(content(0), latest)
 }
 
@@ -224,5 +227,6 @@ func TestReplayersAreNotBelievedWhileAFloodSilencesAllTheHonest(t *testing.T) {
 		n.lets = nil
 	}
 	s.run(time.Minute)
+	s.judgeInFull()
 	s.reader.expect(content(0), s.latest)
 }

@@ -261,6 +261,7 @@ func TestMembersWhoStartWithALinkFromLongAfterTheyLeftWaitUntilMoreAreOn(t *test
 		n.startWith(early[0].contact)
 	}
 	w.run(time.Minute)
+	w.judgeInFull()
 	early[1].expect(content(0), early[0].publisher.Latest(content(0)))
 }
 
@@ -324,6 +325,7 @@ func TestAPeerThatReturnsToOnlySybilsFindsItsWayBackWithinAMinute(t *testing.T) 
 	}
 	d.reader.lets = behindNAT
 	d.run(time.Minute)
+	d.judgeInFull()
 	d.reader.expect(content(1), saved)
 }
 

@@ -25,6 +25,9 @@ func (n *node) leaveFindable(in Intent) record.Record {
 // in the way. So the test still tells such an answer from one that has timed out, and from one with an older version.
 func (w *world) judgeHoldersAlone() { w.judgesHoldersAlone = true }
 
+// judgeInFull ends that, for a part of a story in which enough members answer and a lookup must really settle.
+func (w *world) judgeInFull() { w.judgesHoldersAlone = false }
+
 func (w *world) asJudged(r Result) Result {
 	if w.judgesHoldersAlone && errors.Is(r.Err, query.ErrOutnumbered) {
 		r.Err, r.Records, r.Unconfirmed, r.Unsure, r.Next.After = nil, r.Unconfirmed, nil, true, 1

@@ -37,6 +37,9 @@ func TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut(t *testing.T) {
 			for _, n := range honest {
 				n.delay = delay / 2
 			}
+			if delay < LookupTime/2 {
+				w.judgeInFull()
+			}
 			for i := range 24 {
 				want := newest[i%len(newest)]
 				r := reader.find(want.Key())
@@ -52,6 +55,7 @@ func TestWhileHonestPeersAreSlowALookupIsRightOrTimesOut(t *testing.T) {
 				n.delay = 0
 			}
 			w.run(time.Minute)
+			w.judgeInFull()
 			reader.expectWithin(1500*time.Millisecond, newest[0].Key(), newest[0])
 			if overload := reader.Status(reader.clock()).Overload; overload != rpc.None {
 				t.Errorf("a minute later the overload is %q", overload)

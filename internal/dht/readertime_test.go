@@ -18,7 +18,9 @@ func TestReadersWhoseClocksAreHoursFastDenyNoRecord(t *testing.T) {
 	for _, c := range []struct{ fast, dead int }{{1, 0}, {1, 16}, {3, 0}, {3, 13}} {
 		t.Run(fmt.Sprintf("%d fast and %d dead", c.fast, c.dead), func(t *testing.T) {
 			w := newWorld(t, 20-c.fast)
-			w.judgeHoldersAlone()
+			if 3*(20-c.dead) <= 20 {
+				w.judgeHoldersAlone()
+			}
 			for range c.fast {
 				n := w.add()
 				n.monotonic = true

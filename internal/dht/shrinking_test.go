@@ -25,6 +25,9 @@ func TestANetworkThatLosesFiveSixthsOfItsMembersWorksBeforeAndAfterTheyAreForgot
 	for i := range 10 {
 		w.run(6 * time.Minute)
 		n := left[3+i]
+		if i == 8 {
+			w.judgeInFull()
+		}
 		n.expect(content(key), saved)
 		// Until the others are off the roll, those who are left could be one side of a partition.
 		publish := n.leaveFindable

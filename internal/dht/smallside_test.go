@@ -97,19 +97,20 @@ func TestKeysWithoutRecordsAreAnsweredThoughAFifthOfTheMembersFallSilent(t *test
 	}
 }
 
-// The other side is the smallest that saves, and nobody lies.
+// The other side is the smallest that saves. With the liars, the reader hears so many holders that only its roll call
+// keeps it from denying.
 func TestAReaderThatHasJustStartedDeniesNothingThatIsSavedBeyondAPartition(t *testing.T) {
 	t.Parallel()
 	const members = 30
 	w := newPublicWorld(t, members, nil)
 	w.run(5 * time.Minute)
-	w.part(members, 11, 0)
+	w.part(members, 13, 6)
 	w.run(time.Minute)
-	w.nodes[20].save(provide(0))
-	if w.nodes[1].denies(content(0)) {
+	w.nodes[1].save(provide(0))
+	if w.nodes[20].denies(content(0)) {
 		t.Fatal("a reader that was there all along denies the record")
 	}
-	reader := w.nodes[2]
+	reader := w.nodes[21]
 	reader.restartOn(reader.saved)
 	w.run(time.Minute)
 	for range 10 {
