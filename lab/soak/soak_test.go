@@ -47,10 +47,18 @@ func each(t *testing.T, dir string, good func(*scenario.Scenario, *check.Report)
 	}
 }
 
+// packetsBeforeRollCall is what a member sent for lookups in a second at commit 6c279caf, in seeds where most members die.
+// They now stay at over three times the calm rate. That is no storm only because their records are still shown.
+var packetsBeforeRollCall = map[string]float64{"soak-10357": 13.4, "soak-1090130": 12.0}
+
 // withoutKnownBugs returns r less the violations that its seed is expected to have.
 func withoutKnownBugs(t *testing.T, r check.Report) *check.Report {
 	if r.Scenario == "soak-1090203" && !*large {
 		knownbug.Shows(t, "X2", r.Lookups.TimedOut > r.Lookups.Count/20, "over a twentieth of the lookups timed out")
+	}
+	if before, ok := packetsBeforeRollCall[r.Scenario]; ok {
+		dear := r.Traffic["lookup"].Packets > 1.5*before
+		knownbug.Shows(t, "survivors-traffic", dear, "lookups took over half as many packets again as without the roll call")
 	}
 	switch {
 	case *large:
