@@ -54,7 +54,7 @@ The shares are over the whole run, with the fault in it. A Pong is 4 bytes longe
 
 ## What is left
 
-These are from reasoning, and nobody else has checked them.
+These are from reasoning, and [a second reader has checked them](test-changes/checked-since-6c279caf.md#the-proofs).
 
 | Case | The history that looks the same |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests of holders that changed with the roll call's witnesses
 
-Someone else has yet to check these.
+[A second reader has checked these](checked-since-6c279caf.md).
 
 | Test | Change | Why |
 |---|---|---|

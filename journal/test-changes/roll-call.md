@@ -1,6 +1,6 @@
 # Tests of `internal/dht` that the roll call changed
 
-[The roll call](../roll-call.md) calls nothing saved, and denies nothing, with at most three fifths of the roll there. These tests assumed otherwise. A model changed them, and a second reader has yet to check them. None was deleted.
+[The roll call](../roll-call.md) calls nothing saved, and denies nothing, with at most three fifths of the roll there. These tests assumed otherwise. A model changed them, and [a second reader has checked them](checked-since-6c279caf.md). None was deleted.
 
 `outnumbered_test.go` has the helpers. `leaveFindable` demands `ErrFewHolders`, so it fails if the record is called saved. `letRollsFall` sets each node's roll to its list, which is where `max_lifetime` without the others leaves it.
 

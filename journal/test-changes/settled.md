@@ -1,6 +1,6 @@
 # Tests that changed when the roll call came to back every answer
 
-Someone else must check these.
+[A second reader has checked these](checked-since-6c279caf.md).
 
 ## The checkers excuse no partition
 

@@ -1,6 +1,6 @@
 # Tests that changed with the tracker's reviews
 
-The model that wrote [the change](../reviews.md) made this list, and nobody else has checked it yet.
+The model that wrote [the change](../reviews.md) made this list, and [a second reader has checked it](checked-since-6c279caf.md).
 
 | Test | What it demanded | What it demands now, and why |
 |---|---|---|
