@@ -144,7 +144,7 @@ func TestAHolderThatComesOnLongAfterTheOthersIsWaitedFor(t *testing.T) {
 		m.run(15 * time.Minute)
 		m.holder.startWith(m.returners[0].contact)
 		s := m.watch()
-		if s.old+s.unheard+s.denied > 0 || s.right == 0 {
+		if s.old+s.unheard+s.denied > 0 || s.failed > 4*s.right {
 			t.Fatalf("a minute after it came on, lookups among %d members ended so: %+v", members, s)
 		}
 		slow = 4*s.failed > s.right
