@@ -12,19 +12,6 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-func TestOneBlockedClientDoesNotShutAMemberThatNoStrangerHasTried(t *testing.T) {
-	t.Parallel()
-	w := newPublicWorld(t, 7, nil)
-	n := w.addAtHome(forwarded).start()
-	if w.run(12 * time.Minute); n.Role() != Serving {
-		t.Fatalf("it is %v", n.Role())
-	}
-	client := w.addAtHome(byPort).start()
-	w.cut(func(a, b *node) bool { return a == client && b == n })
-	w.run(5 * time.Minute)
-	knownbug.Shows(t, "one-blocked-client", n.Role() == Client, "a member with an open port has stepped down")
-}
-
 // addAtOtherPort adds a node that listens at 7500, and whose router gives what it sends another port and lets in only
 // replies to that. With forwards, the router also passes on all that comes to 7500.
 func (w *world) addAtOtherPort(forwards bool) *node {

@@ -109,7 +109,7 @@ var examples = []Body{
 	&Compared{CaughtUp: true, Radius: 1 << 52, Kept: 1 << 53, ServedAgo: 1, SettledFor: 600, GapAgo: 7200, Parts: []Part{{Everything.Last, 0x4444444444444444, 100}}},
 	&Pull{Scope: scope, Have: []uint32{0x55555555}},
 	&Pulled{true, []Store{{Record: sample, Home: 4}, {Record: sample}}},
-	&Probe{0x0123456789abcdef, 0x8888888888888888, false},
+	&Probe{Via: 0x0123456789abcdef, Nonce: 0x8888888888888888},
 	&Introduce{contacts[0], 0x8888888888888888},
 	&Knock{0x8888888888888888},
 	&Reserve{Commitment: CommitmentTo(sample)},
