@@ -48,7 +48,7 @@ func (m *Monitor) survey(f *family, standing netip.AddrPort) {
 		}
 		for _, addr := range seenAt {
 			if addr.IsValid() && wire.IPOf(addr) == f.ip {
-				a.votes.Vote(addr)
+				a.votes.Vote(f.inward(addr))
 			} else {
 				a.votes.Abstain(standing)
 			}

@@ -98,6 +98,7 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		i := slices.IndexFunc(f.expected, func(e knock) bool { return e.nonce == k.Nonce })
 		switch {
 		case i < 0:
+			f.ports.knocked(k.Nonce)
 			m.knockedAgain(f, q.Addr, k.Nonce)
 		case stranger:
 			m.enter(f, q.Addr)
@@ -162,6 +163,7 @@ func (m *Monitor) probe(f *family) {
 	if m.restsOnHousemates(f) {
 		m.setOpen(f, false)
 	}
+	m.tryPort(f)
 	overdue := m.amongClients(f) && f.due.Sub(m.env.Now()) > 2*desertedProbeGap
 	if (m.env.Now().Before(f.due) && !overdue) || !m.members.Knows(m.env.Self.Position) {
 		return
@@ -189,7 +191,7 @@ func (m *Monitor) probe(f *family) {
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
 		byClient := m.asksForClient(f)
-		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient}
+		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient, Port: f.ports.forwarded}
 		m.ep.Call(m.ep.TableJob(), helper, probe, wait, func(reply *wire.Packet) {
 			refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
 			probed, passedOn := rpc.BodyOf[*wire.Probed](reply)
@@ -216,14 +218,20 @@ func (m *Monitor) probe(f *family) {
 		if !f.open && f.barred >= probes {
 			f.missed = 0 // The port is shut to all, so the strangers' failures say nothing of a filter by host.
 		}
-		// A probe that was not answered says nothing about strangers. While most members are silent or have lapsed, all
-		// who do answer may be Sybils, who would like nothing better than to shut the last honest holder.
-		if g := &m.ep.Gauge; f.due.Equal(due) && g.ResponseRate() >= 0.5 && !(f.open && m.members.Depleted(min(g.ResponseRate(), g.SteadyRate()))) {
+		// A probe that was not answered says nothing about strangers.
+		if f.due.Equal(due) && m.mayJudge(f) {
 			if f.failed += answered; f.failed >= shutAfter {
 				m.setOpen(f, false)
 			}
 		}
 	})
+}
+
+// mayJudge reports whether missing knocks say anything. While most members are silent or have lapsed, all who do answer
+// may be Sybils, who would like nothing better than to shut the last honest holder.
+func (m *Monitor) mayJudge(f *family) bool {
+	g := &m.ep.Gauge
+	return g.ResponseRate() >= 0.5 && !(f.open && m.members.Depleted(min(g.ResponseRate(), g.SteadyRate())))
 }
 
 // amongClients reports whether a shut peer is answered, and yet no member of its small community is there.

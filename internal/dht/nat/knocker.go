@@ -67,10 +67,14 @@ func (k *Knocker) client(addr, only netip.AddrPort) []visit {
 
 // ServeProbe passes a probe on, or knocks if the asker has named nobody else.
 func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
+	asker := q.Asker()
+	if probe.Port != 0 {
+		asker.Addr = netip.AddrPortFrom(q.Addr.Addr(), probe.Port)
+	}
 	if probe.Visitor && q.Room >= wire.KnockSize+wire.MaxProbedSize {
 		for _, client := range k.client(q.Addr, probe.Knocker) {
 			q.Reply(&wire.Probed{Knocker: client.Addr})
-			k.ep.Tell(wire.ForTable, client.Contact, &wire.Introduce{Contact: q.Asker(), Nonce: probe.Nonce})
+			k.ep.Tell(wire.ForTable, client.Contact, &wire.Introduce{Contact: asker, Nonce: probe.Nonce})
 			return
 		}
 	}
@@ -79,9 +83,9 @@ func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
 		return
 	}
 	if probe.Via == 0 || probe.Via == k.env.Self.Position {
-		k.ep.Tell(wire.ForTable, q.Asker(), &wire.Knock{Nonce: probe.Nonce})
+		k.ep.Tell(wire.ForTable, asker, &wire.Knock{Nonce: probe.Nonce})
 	} else if via, ok := k.members.ContactAt(probe.Via); ok {
-		k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: q.Asker(), Nonce: probe.Nonce})
+		k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: asker, Nonce: probe.Nonce})
 	}
 }
 

@@ -55,6 +55,7 @@ func (m *Monitor) leave(f *family) {
 
 func (f *family) leave(now time.Time) {
 	f.public, f.gone, f.doubted = netip.AddrPort{}, true, time.Time{}
+	f.ports = portTrial{}
 	f.forgetProof(now)
 }
 

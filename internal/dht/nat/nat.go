@@ -104,6 +104,7 @@ type family struct {
 	worksElsewhere time.Time
 	// beside is since when a pioneer has seen the other version go out by the interface that has its address in this.
 	beside time.Time
+	ports  portTrial
 	dialBack
 }
 
@@ -214,6 +215,7 @@ func (m *Monitor) SetLocal(local []netip.AddrPort) {
 		f := &m.families[i]
 		f.missed, f.failures, f.suspects = 0, nil, nil // Those strangers came before the change.
 		f.restart()
+		f.ports.due = time.Time{}
 		m.followMachine(f, &before)
 	}
 	m.Check()
@@ -243,7 +245,8 @@ func (m *Monitor) Replied(from wire.Contact, reply *wire.Packet) {
 	if !f.answered.IsZero() && m.env.Since(f.answered) > 2*pollGap {
 		f.reconnected = m.env.Now()
 	}
-	if f.answered, f.unanswered = m.env.Now(), 0; m.env.Rules.Allows(reply.To) && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), reply.To) {
+	f.answered, f.unanswered = m.env.Now(), 0
+	if m.env.Rules.Allows(reply.To) && wire.IPOf(reply.To) == v && f.abandoned(m.env.Now(), f.inward(reply.To)) {
 		m.vote(f, reply.To)
 	}
 	if working[v] {
@@ -384,14 +387,15 @@ func (m *Monitor) count(f *family, voter wire.Contact, reply *wire.Packet, absta
 	if _, ok := reply.Body.(*wire.Pong); !ok || wire.IPOf(reply.To) != f.ip || !m.env.Rules.Allows(voter.Addr) || !m.env.Rules.Allows(reply.To) {
 		return
 	}
-	if m.ep.Liar(reply.Position) || abstained && reply.To != f.public || !m.vote(f, reply.To) {
+	late := abstained && f.inward(reply.To) != f.public
+	if m.ep.Liar(reply.Position) || late || !m.vote(f, reply.To) {
 		m.pollAgain(f, false)
 	}
 }
 
 // vote takes one report of the peer's address, and reports whether that has changed it.
 func (m *Monitor) vote(f *family, reported netip.AddrPort) bool {
-	f.votes.Vote(reported)
+	f.votes.Vote(f.inward(reported))
 	if f.votes.Scattered() {
 		return m.followPool(f, reported.Addr())
 	}
@@ -409,6 +413,7 @@ func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 		f.forgetProof(m.env.Now())
 	}
 	f.public, f.pooled, f.doubted = seen, f.votes.Scattered(), time.Time{}
+	f.ports.moved(seen.Port())
 	f.restart()
 	m.save(f)
 	m.Changed()
@@ -473,6 +478,9 @@ var openKeys = [...]string{wire.IPv4: "open4", wire.IPv6: "open6"}
 // withoutProof follows such an address if no stranger had got in there.
 const withoutProof = " unproven"
 
+// byForwarding comes last, if the port is not the one at which the peer is seen.
+const byForwarding = " forwarded"
+
 func (m *Monitor) save(f *family) {
 	if m.journal.Err() == nil && (f.open || f.saved) {
 		f.saved = f.open
@@ -485,6 +493,9 @@ func (m *Monitor) entry(f *family) disk.Entry {
 	if f.open && f.public.IsValid() {
 		if e.Value = f.public.String(); !f.proven {
 			e.Value += withoutProof
+		}
+		if f.ports.forwarded != 0 {
+			e.Value += byForwarding
 		}
 	}
 	return e
@@ -502,10 +513,14 @@ func (m *Monitor) Restore(saved map[string]string) {
 		m.forgotten = m.env.Now().Add(Memory)
 	}
 	for v, key := range openKeys {
-		text, unproven := strings.CutSuffix(saved[key], withoutProof)
+		text, forwarded := strings.CutSuffix(saved[key], byForwarding)
+		text, unproven := strings.CutSuffix(text, withoutProof)
 		if addr, err := netip.ParseAddrPort(text); err == nil && m.ep.Families.Usable[v] {
 			f := &m.families[v]
 			f.public, f.open, f.saved, f.proven, f.opened = addr, true, true, !unproven, m.env.Now()
+			if forwarded {
+				f.ports = portTrial{forwarded: addr.Port(), score: portLead}
+			}
 		}
 	}
 }

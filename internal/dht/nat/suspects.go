@@ -49,7 +49,7 @@ func (m *Monitor) askAgain(f *family, s suspect, tries int) {
 	}
 	// This need only pass our own router, so it does not matter that the client could not read it.
 	m.ep.Tell(wire.ForTable, wire.Contact{ID: m.env.Self, Addr: s.host}, &wire.Ping{})
-	probe := &wire.Probe{Nonce: s.nonce, Visitor: true, Knocker: s.host}
+	probe := &wire.Probe{Nonce: s.nonce, Visitor: true, Knocker: s.host, Port: f.ports.forwarded}
 	m.ep.Call(m.ep.TableJob(), s.witness, probe, rpc.ReplyWait, func(*wire.Packet) {})
 	m.env.After(rpc.ReplyWait, func() { m.askAgain(f, s, tries-1) })
 }

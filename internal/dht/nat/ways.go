@@ -16,7 +16,7 @@ func (m *Monitor) Ways() (ways wire.Ways) {
 		case !f.public.IsValid():
 		case f.open:
 			ways[v] = wire.OpenWay
-		case f.public.Port() == 0:
+		case f.public.Port() == 0, f.ports.forwarded != 0:
 			ways[v] = wire.ChangesPorts
 		case len(m.local.all) == 0, slices.ContainsFunc(m.local.all, isKept): // Without our own port, a steady one must do.
 			ways[v] = wire.KeepsPorts
