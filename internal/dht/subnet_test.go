@@ -45,3 +45,19 @@ func TestACommunityInOneSubnetCanSayThatAKeyHasNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestALightClientSettlesOnALANWhoseNetworkFileKeepsItsSubnetLimit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.rules.SubnetLimit = 4
+	for i := range 12 {
+		n := w.add()
+		n.contact.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 1, byte(10 + i)}), 7500)
+		n.start()
+		w.run(time.Second)
+	}
+	w.run(3 * time.Minute)
+	saved := w.nodes[1].save(provide(1))
+	w.lightClient(0, w.nodes[:3], nil)().expect(content(0))
+	w.lightClient(12, w.nodes[:3], nil)().expect(content(1), saved)
+}

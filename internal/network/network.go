@@ -48,17 +48,20 @@ func (r Rules) ID() ID {
 	return sha256.Sum256(append(b, r.Name...))
 }
 
+// shared is the block for carriers' NATs, which some VPNs use too.
+var shared = netip.MustParsePrefix("100.64.0.0/10")
+
 // inward are the blocks that are private in all but name, or that lead through a
 // translator to whatever IPv4 address is written into them.
 var inward = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
-	netip.MustParsePrefix("100.64.0.0/10"), // carriers' NATs
-	netip.MustParsePrefix("192.0.0.0/24"),  // the home's own end of DS-Lite and 464XLAT
-	netip.MustParsePrefix("240.0.0.0/4"),   // reserved, and used inside some clouds
-	netip.MustParsePrefix("2001::/32"),     // Teredo
-	netip.MustParsePrefix("::/8"),          // NAT64, among others
-	netip.MustParsePrefix("2002::/16"),     // 6to4
-	netip.MustParsePrefix("fec0::/10"),     // site-local
+	shared,
+	netip.MustParsePrefix("192.0.0.0/24"), // the home's own end of DS-Lite and 464XLAT
+	netip.MustParsePrefix("240.0.0.0/4"),  // reserved, and used inside some clouds
+	netip.MustParsePrefix("2001::/32"),    // Teredo
+	netip.MustParsePrefix("::/8"),         // NAT64, among others
+	netip.MustParsePrefix("2002::/16"),    // 6to4
+	netip.MustParsePrefix("fec0::/10"),    // site-local
 }
 
 // Allows reports whether a peer may be sought at addr on a stranger's word.
@@ -97,9 +100,10 @@ type SubnetCount struct {
 	hashes [8]uint64
 }
 
-// Admit reports whether a peer at addr is within limit, and if so counts it.
+// Admit reports whether a peer at addr is within limit, and if so counts it. The limit makes an attacker pay for
+// public addresses. It does not hold on a LAN or VPN, whose members share a subnet through no choice of theirs.
 func (c *SubnetCount) Admit(addr netip.AddrPort, limit int) bool {
-	if limit == 0 {
+	if limit == 0 || addr.Addr().IsPrivate() || shared.Contains(addr.Addr()) {
 		return true
 	}
 	subnet, n := SubnetOf(addr.Addr()), 0
