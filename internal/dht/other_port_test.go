@@ -67,6 +67,25 @@ func TestAForwardedPortIsNoticedThoughTheNodeIsSeenAtAnother(t *testing.T) {
 	}
 }
 
+func TestAPortThatANeighbourHasTakenIsNoRouterThatChangesPorts(t *testing.T) {
+	t.Parallel()
+	for _, want := range []wire.Way{wire.KeepsPorts, wire.ChangesPorts} {
+		w := newPublicWorld(t, 7, nil)
+		n, _ := w.addAtOtherPort(byPort)
+		// The world's own routers give every new socket another port.
+		w.tap = func(from *node, d Datagram) bool {
+			kept := want == wire.KeepsPorts && from == n && d.Port != 0
+			if kept {
+				w.deliver(netip.AddrPortFrom(n.contact.Addr.Addr(), d.Port), d.To, d.Data)
+			}
+			return !kept
+		}
+		if w.run(time.Minute); n.Whereabouts().Ways[wire.IPv4] != want {
+			t.Errorf("its heartbeats say %v, want %v", n.Whereabouts().Ways, want)
+		}
+	}
+}
+
 func TestLiarsWhoKnockAtThePortThatIsSeenCannotMoveANodeToAnother(t *testing.T) {
 	t.Parallel()
 	w := newPublicWorld(t, 10, nil)

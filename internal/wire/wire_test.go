@@ -111,7 +111,7 @@ var examples = []Body{
 	&Pulled{true, []Store{{Record: sample, Home: 4}, {Record: sample}}},
 	&Probe{Via: 0x0123456789abcdef, Nonce: 0x8888888888888888},
 	&Introduce{contacts[0], 0x8888888888888888},
-	&Knock{0x8888888888888888},
+	&Knock{Nonce: 0x8888888888888888},
 	&Reserve{Commitment: CommitmentTo(sample)},
 	&Probed{contacts[1].Addr},
 	&Beat{heartbeat},

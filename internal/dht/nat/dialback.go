@@ -164,6 +164,7 @@ func (m *Monitor) probe(f *family) {
 		m.setOpen(f, false)
 	}
 	m.tryPort(f)
+	m.trySparePort(f)
 	overdue := m.amongClients(f) && f.due.Sub(m.env.Now()) > 2*desertedProbeGap
 	if (m.env.Now().Before(f.due) && !overdue) || !m.members.Knows(m.env.Self.Position) {
 		return

@@ -21,6 +21,13 @@ type Knocker struct {
 	knocked recent.Map[netip.AddrPort, timer.Bucket]
 	// clients are the last who have asked us something, the latest at the end.
 	clients []visit
+	// traces are the last knocks that have come, the latest at the end.
+	traces []trace
+}
+
+type trace struct {
+	nonce uint64
+	from  netip.AddrPort
 }
 
 type visit struct {
@@ -42,9 +49,13 @@ func NewKnocker(e *env.Env, ep *rpc.Endpoint, members *membership.Members) *Knoc
 	return &Knocker{env: e, ep: ep, members: members, knocked: recent.New[netip.AddrPort, timer.Bucket](knockedHosts)}
 }
 
-// Visited takes an authentic request, and remembers its sender if that is a client.
+// Visited takes an authentic request, and remembers its sender if that is a client or has knocked.
 func (k *Knocker) Visited(q *rpc.Inquiry) {
-	if _, knock := q.Body.(*wire.Knock); knock || q.Purpose != wire.ForTable || !k.members.Knows(q.Position) || !k.env.Rules.Allows(q.Addr) {
+	if knock, ok := q.Body.(*wire.Knock); ok {
+		k.traces = append(slices.Delete(k.traces, 0, max(len(k.traces)-maxVisitors+1, 0)), trace{knock.Nonce, q.Addr})
+		return
+	}
+	if q.Purpose != wire.ForTable || !k.members.Knows(q.Position) || !k.env.Rules.Allows(q.Addr) {
 		return
 	}
 	if _, listed := k.members.Get(q.Position); !listed {
@@ -67,6 +78,10 @@ func (k *Knocker) client(addr, only netip.AddrPort) []visit {
 
 // ServeProbe passes a probe on, or knocks if the asker has named nobody else.
 func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
+	if probe.Trace {
+		k.serveTrace(q, probe.Nonce)
+		return
+	}
 	asker := q.Asker()
 	if probe.Port != 0 {
 		asker.Addr = netip.AddrPortFrom(q.Addr.Addr(), probe.Port)
@@ -87,6 +102,17 @@ func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
 	} else if via, ok := k.members.ContactAt(probe.Via); ok {
 		k.ep.Tell(wire.ForTable, via, &wire.Introduce{Contact: asker, Nonce: probe.Nonce})
 	}
+}
+
+// serveTrace tells a host where its own knock has come from.
+func (k *Knocker) serveTrace(q *rpc.Inquiry, nonce uint64) {
+	for _, t := range k.traces {
+		if t.nonce == nonce && t.from.Addr() == q.Addr.Addr() {
+			q.Reply(&wire.Probed{Knocker: t.from})
+			return
+		}
+	}
+	q.Reply(&wire.Pong{})
 }
 
 // ServeIntroduce knocks. That sends less than the request was long, and seldom to any one host.

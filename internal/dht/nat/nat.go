@@ -105,6 +105,7 @@ type family struct {
 	// beside is since when a pioneer has seen the other version go out by the interface that has its address in this.
 	beside time.Time
 	ports  portTrial
+	spare  spareTest
 	dialBack
 }
 
@@ -414,6 +415,7 @@ func (m *Monitor) adopt(f *family, seen netip.AddrPort) {
 	}
 	f.public, f.pooled, f.doubted = seen, f.votes.Scattered(), time.Time{}
 	f.ports.moved(seen.Port())
+	f.spare = spareTest{}
 	f.restart()
 	m.save(f)
 	m.Changed()

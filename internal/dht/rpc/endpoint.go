@@ -187,11 +187,14 @@ func (ep *Endpoint) send(packet *wire.Packet, to identity.Key, from netip.Addr, 
 	packet.BothIPs = ep.Families.Working == [2]bool{true, true}
 	packet.Salt, packet.Clock = pass.Salt(ep.env.Rand.Uint64()), ep.env.Now()
 	data, err := ep.codec.Seal(ep.out.Spare(), packet, to)
-	_, knock := packet.Body.(*wire.Knock)
-	if err != nil || !ep.emit(Datagram{packet.To, data, packet.Purpose, knock, from}) {
+	d := Datagram{To: packet.To, Data: data, Purpose: packet.Purpose, From: from}
+	if knock, ok := packet.Body.(*wire.Knock); ok {
+		d.Aside, d.Port = true, knock.From
+	}
+	if err != nil || !ep.emit(d) {
 		return 0
 	}
-	if nearby, ok := ep.detours.Get(packet.To); ok && !knock {
+	if nearby, ok := ep.detours.Get(packet.To); ok && !d.Aside {
 		ep.emit(Datagram{To: nearby, Data: append(ep.out.Spare(), data...), Purpose: packet.Purpose})
 	}
 	return len(data)

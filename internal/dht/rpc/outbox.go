@@ -54,6 +54,8 @@ type Datagram struct {
 	Purpose wire.Purpose
 	// Aside says to send it from a port of its own, which need not take a reply.
 	Aside bool
+	// Port is that port, or 0 for any.
+	Port uint16
 	// From is the address of this machine that it must leave from, if it is a reply and that matters.
 	From netip.Addr
 }

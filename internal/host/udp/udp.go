@@ -159,7 +159,7 @@ func (s *Socket) Send(datagrams []dht.Datagram) (failed int) {
 func (s *Socket) send(d dht.Datagram, deadline *time.Time) (err error) {
 	conn := s.conn
 	if d.Aside {
-		conn, err = open(s.device, netip.AddrPortFrom(s.Addr().Addr(), 0).String())
+		conn, err = open(s.device, netip.AddrPortFrom(s.Addr().Addr(), d.Port).String())
 		if err != nil {
 			return err
 		}
