@@ -1,12 +1,37 @@
-# A member with an open port calls itself closed (open)
+# A member with an open port called itself closed
 
 **Found by** a model that tested homes and routers on real nodes: `reaching/one-blocked-client-ends-membership`, `reaching/router-restart-ends-membership` and `reaching/open-port-behind-changing-router`.
 
-**How it shows.** The eighth member steps down or never serves, so nothing is saved.
+**How it showed.** The eighth member stepped down or never served, so nothing was saved.
 
-**Causes.** A member that no stranger has yet reached steps down when one stranger fails. And only the port at which peers see a node is ever tried.
+## One blocked stranger
 
-**Not fixed.** Asking for two hosts would cure the first, but the one blocked client looks exactly like the one stranger whom a router that filters by host keeps out. That node would then sign, which is worse.
-A second socket could tell the kinds of router apart. For the second cause, an Introduce can already name any port, so no new message is needed. The address vote would have to leave such a port alone, also across a restart. Neither has been tried.
+**Cause.** A member that no stranger had yet reached stepped down when one stranger failed to get in. That stranger might have been blocked on the way, or have left.
 
-**Tests.** `TestOneBlockedClientDoesNotShutAMemberThatNoStrangerHasTried` and `TestAForwardedPortIsNoticedThoughTheNodeIsSeenAtAnother` are expected to fail.
+**Fix.** Before it steps down, the member sends a datagram to the stranger's host and has it knock again, up to three times. A router that filters by host now lets it in,
+and a blocked or absent stranger still fails. Only the first kind of failure counts. A member who joins is sent a Ping instead. The code is in `nat/suspects.go`.
+
+**What failed.**
+
+- Asking for two hosts would let a node behind a router that filters by host sign beside the one client whom it keeps out. It was not built.
+- A test of the router's filter from a second socket was not built either. A router may filter by host at one port only, as the one in `reaching/lost-forward-never-noticed` does.
+- At first the client stayed an acquaintance, since its polls now got in and our replies kept the router open. The doubt ran out after 30 minutes, and the closed node served again.
+  So a node that has stepped down does not answer the clients that were kept out.
+
+**Cost.** A node that steps down does so one round trip later, or 3 s for a member who joins. If its port is then forwarded, the client who was kept out can show that only after
+5 to 10 minutes, where it took 1 or 2. Any other stranger shows it at once. A client who leaves within seconds of its failure no longer counts against a closed node.
+
+**Tests.** `TestOneBlockedStrangerDoesNotShutAMemberThatNoStrangerHasTried`, `TestABlockedClientDoesNotExcuseARouterThatKeepsAnotherOut` and `TestAPortThatIsForwardedAfterAClientWasKeptOutIsNoticed`.
+[Two silent clients](x-two-silent-clients.md) has what liars can still do.
+
+## Another port
+
+**Cause.** Only the port at which peers see a node was ever tried.
+
+**Fix.** A Probe can name a port at the asker's IP. A node that is not seen at its listening port or its mapped one has members knock there. One knock cannot decide, since a liar could send it to the port
+that is seen. So a port must win by 16 knocks, and stands until it has lost as many. Meanwhile it replaces the port in every report, also across a restart or a new IP. The usual probes then decide
+whether the node is open there. The code is in `nat/ports.go`.
+
+**Cost.** Such a node sends eight more probes when it learns its address, and one every 75 s. A node that is seen at its own port sends none.
+
+**Tests.** `TestAForwardedPortIsNoticedThoughTheNodeIsSeenAtAnother` and `TestLiarsWhoKnockAtThePortThatIsSeenCannotMoveANodeToAnother`.

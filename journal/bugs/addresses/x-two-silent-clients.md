@@ -1,6 +1,4 @@
-# Two clients can make a member with a forwarded port step down
-
-This bug is open.
+# Two clients could make a member with a forwarded port step down
 
 **Found by** a model that tested [the ageing of proofs](ad4-proof-never-aged.md) on real nodes: `two-clients-shut-a-member`. That fix caused it.
 
@@ -9,9 +7,15 @@ and a PUT gave 503. It kept serving at 46615e54, and when the clients could reac
 
 **Cause.** The number of failures that overturn a proof is a fifth of the members, plus one. But the hosts that fail are clients, whom honest members name, and nothing bounds those.
 
-**Why it is not fixed.** The member gets exactly the same datagrams as one whose router has lost its forwarding and shuts out two honest clients, which `TestAProofOfBeingReachableAges` requires to step down.
-A higher number only costs the liar more addresses, and lets a closed node sign for longer. No other change was tried.
+**Fix.** A failure counts only if the client [gets in once the member has sent to it](ad5-open-port-called-closed.md). A client that is blocked or never knocks does not.
+Such confirmed failures no longer expire after 30 minutes, since the client may stay an acquaintance and cannot fail again. Any stranger who gets in still clears them.
 
-**The ageing should stay.** Without it, a record is called saved on a receipt that no newcomer can use. With it, a save is refused until a stranger gets in.
+**What is left.** Two histories look alike to the member.
 
-**Test.** `TestTwoClientsWhoWillNotKnockDoNotShutAProvenMember` is expected to fail.
+1. Its router has lost its forwarding and filters by host. Two honest clients fail as strangers, and get in after it has sent to them.
+2. Its port is open. Two lying clients withhold their knocks until it has sent to them.
+
+It gets the same datagrams in both, and `TestAProofOfBeingReachableAges` requires it to step down in the first. Stepping down is the safer answer: a save is refused until a stranger gets in,
+where otherwise a record is called saved on a receipt that no newcomer can use. A higher number only costs the liar more addresses. For a member that has never had a proof, one such liar is enough.
+
+**Tests.** `TestTwoClientsWhoWillNotKnockDoNotShutAProvenMember`. `TestClientsWhoKnockOnlyOnceTheyAreSentToDoNotShutAProvenMember` is expected to fail.
