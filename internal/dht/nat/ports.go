@@ -9,13 +9,13 @@ import (
 	"github.com/lanternway/lanternway/internal/wire"
 )
 
-// A router may forward one port to the peer, and give what the peer sends another. So the port that the peer listens on,
-// and the one that the router has mapped, are tried too. That only chooses the port, and probes still give the verdict.
+// A router may forward one port to the peer, and give what the peer sends another. So its listening port and the
+// one that the router has mapped are tried too. That only chooses the port, and probes still give the verdict.
 //
 // One knock is not enough, since a liar could send it to the port that is seen. So the knocks are a vote.
 
-// A knock scores knockScore, and a helper who agrees to knock and is not heard loses as much. Silence loses half, unless
-// the port stands already. A port is taken at portLead, and given up at 0.
+// A knock scores knockScore, and a helper who agrees to knock and is not heard loses as much. Silence loses half,
+// unless the port stands already. A port is taken at portLead, and given up at 0.
 const knockScore, portLead = 2, 2 * lead
 
 // A portTrial is that vote, in one IP version.

@@ -73,7 +73,7 @@ func (m *Monitor) knockedAgain(f *family, from netip.AddrPort, nonce uint64) {
 	}
 }
 
-// recheckMember needs no helper, since a member can be asked. It waits first, as the member's own word may be under way.
+// recheckMember needs no helper, since a member can be asked. It waits first, as its word may be under way.
 func (m *Monitor) recheckMember(f *family, r failure) {
 	if !m.unproven(f) {
 		return

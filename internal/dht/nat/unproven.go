@@ -96,7 +96,10 @@ func (m *Monitor) miss(f *family, failures []failure) {
 
 // shutOut takes the failures of a host that has got through since we sent to it, and so was kept out by our own router.
 func (m *Monitor) shutOut(f *family, failures ...failure) {
-	if !m.unproven(f) || !f.open || (f.proven && !m.refute(f, failures)) {
+	if !m.unproven(f) || !f.open {
+		return
+	}
+	if f.proven && !m.refute(f, failures) {
 		return
 	}
 	f.keptOut, f.suspects = slices.Concat(f.failures, failures), nil

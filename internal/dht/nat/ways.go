@@ -42,7 +42,7 @@ type spareTest struct {
 	due  time.Time
 }
 
-// Each test asks spareHelpers members. The ports are above those of most servers, and below those that systems hand out.
+// Each test asks spareHelpers members. The ports are above most servers', and below those that systems hand out.
 const spareHelpers, firstSpare, sparePorts = 4, 10_000, 22_000
 
 func (m *Monitor) trySparePort(f *family) {
