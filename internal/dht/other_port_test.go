@@ -32,7 +32,10 @@ func (w *world) addAtOtherPort(g gateway) (n *node, forwards *bool) {
 func (n *node) expectServingAt(port uint16) {
 	n.w.Helper()
 	want := netip.AddrPortFrom(n.contact.Addr.Addr(), port)
-	e, _ := n.w.nodes[0].roll.Get(n.contact.Position)
+	e, listed := n.w.nodes[0].roll.Get(n.contact.Position)
+	if !listed {
+		n.w.Fatalf("it is %v at %v, and not listed", n.Role(), n.nat.Addresses())
+	}
 	if n.Role() != Serving || n.nat.Open()[wire.IPv4] != want || e.Addrs()[wire.IPv4] != want {
 		n.w.Fatalf("it is %v at %v, and listed at %v, want %v", n.Role(), n.nat.Addresses(), e.Addrs(), want)
 	}
