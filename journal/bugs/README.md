@@ -271,10 +271,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 - [After a restore, a node kept publishing its old IP](addresses/ad2-restored-node-keeps-old-ip.md)
 - [A housemate's knock made a member of a laptop that no stranger could reach](addresses/ad4-housemate-opens-a-node.md)
 - [A member whose forwarding was lost served for good](addresses/ad4-proof-never-aged.md)
-- [A member with an open port calls itself closed (open)](addresses/ad5-open-port-called-closed.md)
+- [A member with an open port called itself closed](addresses/ad5-open-port-called-closed.md)
 - [A late heartbeat took back a move](addresses/ad6-late-heartbeat.md)
 - [With a program published, a move took 20 s to show](addresses/ad6-program-delays-new-address.md)
-- [A neighbour makes a home "unreachable", and light clients time out on a LAN (open)](addresses/ad7-neighbours-and-lans.md)
+- [A neighbour made a home "unreachable", and light clients timed out on a LAN](addresses/ad7-neighbours-and-lans.md)
 - [A stop removed another machine's mapping, and mappings piled up](addresses/ad7-upnp-mappings.md)
 - [DF4: a new identity in an old folder founded a network of its own](membership/df4-new-identity-forgets-community.md)
 - [DF7: a raised file spoiled links, and an edited one kept a departed peer](membership/df7-network-file-and-link.md)
