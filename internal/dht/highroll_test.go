@@ -29,9 +29,24 @@ func TestOneMemberThatKeepsLosingItsIdentityDoesNotStopAClubFromSaving(t *testin
 		container = next.start()
 		w.run(30 * time.Second)
 	}
+	w.nodes[1].save(provide(1))
+	container.save(provide(2))
+	w.run(time.Hour)
+	w.nodes[1].save(provide(3))
+}
+
+func TestGuestsWhoHaveLeftDoNotStopAClubFromSaving(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	w.nodes[1].save(provide(0))
+	for range 10 {
+		w.add().start()
+	}
+	w.run(5 * time.Minute)
+	kill(w.nodes[12:])
 	w.run(time.Hour)
 	knownbug.Shows(t, "dead-identities", w.nodes[1].failsTheRollCall(provide(1)),
-		"ten members of ten answer, and nothing is saved an hour after the last restart")
+		"all twelve old members answer, and nothing is saved an hour after ten guests have left")
 }
 
 func TestAClientThatWasOffWhileItsClubShrankByStepsSaves(t *testing.T) {

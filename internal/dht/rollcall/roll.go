@@ -52,6 +52,8 @@ type Roll struct {
 	kept, seen float64
 	wait       wait
 	standing   standing
+	// addresses is how many the listed members have, while some share one. It is 0 otherwise.
+	addresses float64
 	// declared is when an operator's word last lowered the roll, in Unix seconds. It is 0 after the longest lifetime.
 	declared int64
 	// written is the value on disk.
@@ -172,6 +174,9 @@ func (r *Roll) write() {
 
 // follow raises the roll to the list's size. It is for a complete list, since others can dictate the size until then.
 func (r *Roll) follow() {
+	if r.addresses > 0 || r.members.Size() > r.seen {
+		r.addresses = r.countAddresses()
+	}
 	r.seen = max(r.seen, r.listed())
 	if r.kept > 0 {
 		r.kept = max(r.kept, r.seen)
@@ -180,12 +185,16 @@ func (r *Roll) follow() {
 
 func (r *Roll) lower() { r.kept, r.seen, r.wait = r.listed(), r.listed(), wait{} }
 
-// listed returns the size of the list, without those whom the operator has taken off the roll.
+// listed returns the size of the list, without those whom the operator has taken off the roll, or who share an address.
 func (r *Roll) listed() float64 {
-	if r.declared == 0 {
-		return r.members.Size()
+	n := r.members.Size()
+	if r.declared != 0 {
+		n = max(n-float64(r.Forgotten()), 1)
 	}
-	return max(r.members.Size()-float64(r.Forgotten()), 1)
+	if r.addresses > 0 {
+		n = min(n, r.addresses)
+	}
+	return n
 }
 
 // size returns the roll.

@@ -239,6 +239,7 @@ func (d *round) hear(p *member, reply wire.Body) {
 		return
 	}
 	p.take(reply)
+	p.there = p.there && !d.isEcho(p)
 	d.count(p)
 }
 

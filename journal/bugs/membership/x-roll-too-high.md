@@ -1,6 +1,6 @@
 # A club whose members all answer saves nothing, because a roll is too high
 
-Both bugs are open. They cost availability for up to `max_lifetime`, and no answer is wrong.
+Both bugs are open, though the first is cured for a node that keeps its address. They cost availability for up to `max_lifetime`, and no answer is wrong.
 
 **Who found them.** A model that tested the operator's tools on real processes, just after [the roll call](../../roll-call.md) was built.
 
@@ -12,9 +12,28 @@ Both bugs are open. They cost availability for up to `max_lifetime`, and no answ
 
 **What helps.** After the lapse, `lanternway forget` lists the dead identities. With those forgotten on the founder, the others saved within a minute.
 
-**Ideas, untried.** The roll and its calls could count each address once, which would cure the container and not the attack. Or an identity could raise the roll only once it has answered in the same call as the rest.
+**The fix, for one address.** Only one identity can run at an address and port. Among up to 128 listed members an address now counts once towards the roll, and once in a call (`rollcall/addresses.go`). The new identity takes the old one's seat, as if that had lapsed at the moment when it joined.
 
-**Test.** `TestOneMemberThatKeepsLosingItsIdentityDoesNotStopAClubFromSaving`, which is expected to fail.
+| What a liar can do | What follows |
+|---|---|
+| Announce many identities at one address | The roll falls only at a majority, as if they had left. They are then heard once |
+| Move them apart again | Each call first raises the roll to the addresses in the list, as if they had joined |
+| Announce an honest member's address | The member still counts, since it is the one who answers there. The liar is off the roll until it moves |
+| Also take over that address, during a partition | It sits in that member's seat without raising the roll. That is [lying-newcomers](../lookups/x-lying-newcomers.md), without the wait for the lapse |
+
+It costs nothing while no address is shared. It does not help a node whose address or port changes with its identity, or once the dead take the list over 128. A light client still counts identities until they lapse.
+
+**What is open.** Ten guests at addresses of their own who join a club of 12 and leave together still stop it from saving, and so can an attacker. The 12 cannot tell that from a partition, beyond which the ten save with four liars who answer on both sides. That makes 14 of 22, which is the writer's bar. So no rule for the old members alone is sound, and the guests must give up something too.
+These were weighed by reasoning, and none was built.
+
+| Idea | Why not |
+|---|---|
+| A member stays new for hours, and a majority of the old members is enough | The guests must then need that majority too. If 8 found a club, 20 join and 4 founders leave for good, 24 of 28 could not save. And each member says for itself whether it is old. When 12 grow to 60, eight liars among the newcomers can pose as a majority of the 12 on both sides. It would take an agreed list of names |
+| The roll falls as soon as a passing call shows a member silent | No call passes once the guests have left together. And a member that is silent only to the caller, by a blocked pair, would leave its roll and still count on the other side |
+| An identity raises the roll only once it has answered together with the rest | The guests have done so. It also leaves out blocked members, as above |
+| The roll falls if all members of an earlier list answer, since only a fifth of those can lie | That leaves the guests 2 liars and not 4. It fails again with 12 guests, or with ten if one old member is off |
+
+**Tests.** `TestOneMemberThatKeepsLosingItsIdentityDoesNotStopAClubFromSaving` and `TestLiarsWhoShareAnAddressAreHeardOnce` pass. `TestGuestsWhoHaveLeftDoNotStopAClubFromSaving` is expected to fail.
 
 ## stranded-roll
 
