@@ -131,7 +131,8 @@ func (d *round) witnessed(old int, bar Bar, byWord bool, margin float64) bool {
 	r := d.r
 	majority := func(n float64) float64 { return min(bar(n), toJoin(n)) }
 	need := majority(r.standing.enrolled)
-	if before := r.remembered(); byWord && before >= record.Quorum {
+	// Only a peer that has been away can have missed a fall of the roll.
+	if before := r.remembered(); byWord && r.standing.cleared == 0 && before >= record.Quorum {
 		need = min(threat.Plenty*before, majority(before))
 	}
 	// When a network is founded, its links count members who are still new.
