@@ -1,3 +1,33 @@
+//go:build !race
+
+package dht
+
+import (
+	"testing"
+	"time"
+)
+
+// In these stories a peer goes by a roll that is too low, and one side of a partition denies what the other saves.
+
+func (n *node) saves(in Intent) bool { return n.await(n.Publish(n.clock(), in)).Err == nil }
+
+func TestForgettingOneLeaverDoesNotLetNewcomersLiftASmallSide(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 11)
+	founder, leaver := w.nodes[0], w.nodes[10]
+	leaver.kill()
+	w.run(45 * time.Minute)
+	w.setApart(w.nodes[:5])
+	for range 3 {
+		w.add().start()
+	}
+	w.run(time.Minute)
+	founder.forget(leaver)
+	w.run(3 * time.Minute)
+	if founder.saves(provide(0)) {
+		t.Error("a record is saved, which the other half would deny")
+	}
+}
 
 // Nobody on that side is short of its roll any more, and its five old members are over two fifths of it.
 func TestNewcomersWhoFillASmallSidesListAgainDoNotLetItSave(t *testing.T) {

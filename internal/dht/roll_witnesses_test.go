@@ -223,3 +223,20 @@ func TestNewcomersCountOnceThoseWhomTheyReplaceAreForgotten(t *testing.T) {
 	newcomer.save(provide(0))
 	w.nodes[1].save(provide(1))
 }
+
+// The newcomers come after the others have lapsed, so nobody's list is short and no roll has to fall.
+func TestForgettingHelpsAClubWhoseListNewcomersHaveFilledAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	kill(w.nodes[7:])
+	w.run(45 * time.Minute)
+	for range 5 {
+		w.add().start()
+	}
+	w.run(5 * time.Minute)
+	w.nodes[0].forget(w.nodes[7:12]...)
+	w.run(7 * time.Minute)
+	for i, n := range []*node{w.nodes[0], w.nodes[1], w.nodes[16]} {
+		n.save(provide(i))
+	}
+}

@@ -44,9 +44,9 @@ func (r *Roll) Hinders() bool {
 
 // declare lowers the roll to n, or to the size of the list if that is more.
 func (r *Roll) declare(n float64) {
-	r.standing.giveUp()
-	was := r.size()
-	if n >= was {
+	was, enrolled := r.size(), r.standing.enrolled
+	r.standing.shrinkTo(max(n, r.listed()))
+	if n >= was && r.standing.enrolled == enrolled {
 		return
 	}
 	r.declared = r.env.Now().Unix()
@@ -59,15 +59,17 @@ func (r *Roll) declare(n float64) {
 func (r *Roll) consult() {
 	for _, group := range r.Vouchers() {
 		r.consulted = r.env.Now()
-		awaited, highest := len(group), uint32(0)
+		awaited, highest, enrolled := len(group), uint32(0), uint32(1)
 		for _, voucher := range group {
 			r.ep.Call(r.ep.TableJob(), voucher, &wire.Ping{}, rpc.ReplyWait, func(reply *wire.Packet) {
 				pong, ok := rpc.BodyOf[*wire.Pong](reply)
 				if !ok || pong.Declared == 0 {
 					return
 				}
-				awaited, highest = awaited-1, max(highest, pong.Declared)
+				awaited, highest, enrolled = awaited-1, max(highest, pong.Declared), max(enrolled, pong.Enrolled)
 				if awaited == 0 {
+					// If newcomers have filled the list again, this is all that has fallen.
+					r.standing.enrolled = min(r.standing.enrolled, float64(enrolled))
 					r.Follow(highest)
 				}
 			})

@@ -127,12 +127,12 @@ func (r *Roll) Tick() {
 		r.wait = wait{}
 	} else if agreed && r.wait.tick(now, r.env.Rules.MaxLifetime) {
 		r.lower()
-		r.standing.giveUp()
+		r.standing.giveUp(r.listed())
 	}
 	if r.declared > 0 && r.env.Since(time.Unix(r.declared, 0)) > r.env.Rules.MaxLifetime {
 		r.declared = 0
 	}
-	if r.Short() && r.env.Since(r.consulted) >= reviewGap {
+	if (r.Short() || r.standing.failing) && r.env.Since(r.consulted) >= reviewGap {
 		r.consult()
 	}
 	r.Review()

@@ -27,8 +27,9 @@ type standing struct {
 	admitted time.Time
 	// vouched says that a voucher has answered who is neither new nor short. Any other may count only a side.
 	vouched bool
-	// reviewed is the size of its list at its last try, and claimed is the roll that others then had.
-	reviewed, claimed float64
+	// reviewed is the size of its list at its last try, and claimed is the roll that others then had. newcomers is how
+	// many then said that they were new.
+	reviewed, claimed, newcomers float64
 	// failing says that it has tried since and failed. It tries again at next, which is after pause.
 	failing, calling bool
 	next             time.Time
@@ -78,6 +79,7 @@ func (r *Roll) Review() {
 		s.calling, s.failing = false, !passed
 		if d := r.latest; d != nil && !d.began.Before(since.Add(-Lifetime)) {
 			s.reviewed, s.claimed = d.size, d.claimed()
+			s.newcomers = d.size * float64(d.there.heard-d.there.old) / float64(max(d.seats, 1))
 		}
 		if passed {
 			r.enrol(r.latest)
@@ -122,8 +124,13 @@ func (r *Roll) enrol(d *round) {
 	s.isNew, s.enrolled, s.cleared = false, min(max(s.enrolled, known, 1), r.kept), d.size
 }
 
-// giveUp stops waiting for the members who have been enrolled so far.
-func (s *standing) giveUp() { s.isNew, s.enrolled, s.failing = false, 0, false }
+// giveUp stops waiting for the members who have been enrolled so far, and for any whom others claim beyond the list.
+func (s *standing) giveUp(listed float64) { s.isNew, s.enrolled, s.cleared, s.failing = false, 0, listed, false }
+
+// shrinkTo takes an operator's word that only n members are left. Newcomers still do not stand in for any of them.
+func (s *standing) shrinkTo(n float64) {
+	s.enrolled, s.failing = min(s.enrolled, max(n-s.newcomers, 0)), false
+}
 
 // witnessed reports whether enough of those who have answered a round are old, which is to say not new. byWord says
 // that the count has passed by the word of others, and not by the peer's own roll.
