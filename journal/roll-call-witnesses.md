@@ -19,7 +19,7 @@ For the last, I also kept 32 holders of 90 members out of the small side's gossi
 
 1. A fresh identity is **new** until it has heard a majority in a network of 8 or more. A member that has lost its disk is not new, since it was on the roll.
 2. Each peer keeps how many of its roll are **enrolled**, which is to say no longer new. A call takes its usual count, and also a majority of the enrolled, or the call's own bar if that is lower.
-3. A peer that has not heard a majority since it started goes by the largest such count that a voucher has, or over a fifth of its list. It waits for the whole first wave of pings, since liars answer first.
+3. A peer that has not heard a majority since it started goes by the largest such count that a voucher has, or over a fifth of its roll. It waits for the whole first wave of pings, since liars answer first.
    It is spared that if most members have heard a majority since their own starts, and miss nobody.
 4. The roll falls at a majority. That replaces the review at the writer's bar, which a club of seven could never clear.
 5. "Busy" has a bit for a member that is new or has lost records.
@@ -73,7 +73,7 @@ These are from reasoning, and nobody else has checked them.
 
 | Case | The history that looks the same |
 |---|---|
-| Members with an old roll are a majority of it, and those who know better are no vouchers and at most a fifth of their list | The network has not grown, and a fifth are liars who claim that it has. They could otherwise stop all saving after each night |
+| Members with an old roll are a majority of it, and those who know better are no vouchers and at most a fifth of that roll | The network has not grown, and a fifth are liars who claim that it has. They could otherwise stop all saving after each night |
 | Members who missed two falls of the roll are a majority of their old one, with the liars and one honest member who stayed | The roll has not fallen, and that member is a liar |
 | Among 8 to 10 members, a majority admits newcomers and saves with them, while the rest are enough for a reader's bar, which is lower there | This one can be cured by giving such readers a majority's bar, at the price of "not found" with half of a club off. It was not tried |
 | A newcomer without a link or voucher joins a side whose old members are at most a fifth of its list | A network that has just been founded, beside liars who claim a past |

@@ -248,3 +248,30 @@ func TestCallsThatGoOnFailingCostLittleAndPassOnceTheMembersAreBack(t *testing.T
 		}
 	}
 }
+
+// Of a roll of 45, nine lie and five have stayed off after a night.
+func TestAFifthOfTheRollCannotClaimALargerOne(t *testing.T) {
+	for claimants, want := range map[int]bool{9: true, 10: false} {
+		s := newScene(40)
+		s.Restore(nil, 45)
+		s.answer(40, wire.Pong{Back: true, Short: true, Enrolled: 45})
+		for _, node := range s.members[:claimants] {
+			node.Serve = func(q *rpc.Inquiry) { q.Reply(&wire.Pong{Enrolled: 1000}) }
+		}
+		if s.passes(ToSave) != want {
+			t.Errorf("%d claim a larger roll: saving is not %v", claimants, want)
+		}
+	}
+}
+
+func TestTheWaitForARollThatOthersClaimEndsWithTheLongestLifetime(t *testing.T) {
+	s := newScene(40)
+	s.Restore(nil, 40)
+	s.answer(40, wire.Pong{Back: true, Enrolled: 40})
+	for _, node := range s.members[:11] {
+		node.Serve = func(q *rpc.Inquiry) { q.Reply(&wire.Pong{Enrolled: 1000}) }
+	}
+	if s.run(s.env.Rules.MaxLifetime); !s.passes(ToSave) {
+		t.Error("the wait has not ended")
+	}
+}

@@ -179,15 +179,15 @@ func (d *round) mostAreCurrent() bool {
 	return d.clears(seats, max(toJoin(d.size), d.size/2), deviations)
 }
 
-// claimed returns the largest roll that a voucher has, or more members than could lie if the list were the whole
-// network.
+// claimed returns the largest roll that a voucher has, or more members than could lie if the peer's own roll were
+// right. The list is no measure of that, since liars stay in it while honest members are off.
 func (d *round) claimed() float64 {
 	claimants := slices.DeleteFunc(slices.Clone(d.called), func(p *member) bool { return p.said.Enrolled == 0 })
 	slices.SortFunc(claimants, func(a, b *member) int { return cmp.Compare(b.said.Enrolled, a.said.Enrolled) })
 	seats := 0
 	for _, p := range claimants {
 		seats += p.seats
-		if p.vouches || d.clears(seats, d.size/threat.OneIn, deviations) {
+		if p.vouches || d.clears(seats, max(d.size, d.r.kept)/threat.OneIn, deviations) {
 			return float64(p.said.Enrolled)
 		}
 	}
