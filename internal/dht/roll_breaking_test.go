@@ -29,6 +29,16 @@ func TestForgettingOneLeaverDoesNotLetNewcomersLiftASmallSide(t *testing.T) {
 	}
 }
 
+func TestALightClientWithAFoundersFirstLinkDeniesNothingOnASmallSide(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 14)
+	w.run(5 * time.Minute)
+	w.setApart(w.nodes[:5])
+	w.nodes[13].save(lasting(0, 1))
+	w.run(45 * time.Minute)
+	w.expectUndenied(0, w.lightClient(1, w.nodes[:1], w.nodes[0])())
+}
+
 // Nobody on that side is short of its roll any more, and its five old members are over two fifths of it.
 func TestNewcomersWhoFillASmallSidesListAgainDoNotLetItSave(t *testing.T) {
 	t.Parallel()

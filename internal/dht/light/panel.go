@@ -62,6 +62,8 @@ type member struct {
 	// sound says that it has all its records, that its list is not short of its roll, and that it has passed a roll
 	// call itself. Newcomers would otherwise fill the seats of those who are beyond a partition.
 	sound bool
+	// short says that its list is.
+	short bool
 }
 
 func (g *Guide) newPanel(job *rpc.Job, s lookup.Listing) *panel {
@@ -98,6 +100,17 @@ func (c *cell) count(counts func(*member) bool) (n int) {
 func isSound(m *member) bool { return m.sound }
 
 func hasReplied(m *member) bool { return m.replied }
+
+// mayMissMembers reports whether half of those who answer may be short of their rolls. They then know of a larger
+// network than the one that they list.
+func (p *panel) mayMissMembers() bool {
+	short, replied := 0, 0
+	for _, c := range p.cells {
+		short, replied = short+c.count(func(m *member) bool { return m.short }), replied+c.count(hasReplied)
+	}
+	awaitsMost := p.waves == 1 && p.asking.Waiting() && float64(2*(replied-short)) <= p.size
+	return awaitsMost || (short > 0 && 2*short >= replied)
+}
 
 // goOn sends the next wave once the last has had its time, or ends the call. hopeful says that more cells may help.
 func (p *panel) goOn(hopeful bool) {
@@ -190,7 +203,7 @@ func (p *panel) ping(m *member) {
 		if pong, ok := rpc.BodyOf[*wire.Pong](reply); ok && !p.heardElsewhere(m) {
 			// All members are new in a network that has always been too small to save.
 			isNew := pong.New && max(p.size, p.g.linkSize()) >= record.Quorum
-			m.replied, m.sound = true, !pong.Forgot && !pong.Short && !isNew
+			m.replied, m.short, m.sound = true, pong.Short, !pong.Forgot && !pong.Short && !isNew
 		}
 	})
 }

@@ -90,5 +90,8 @@ func (p *panel) passes(c *caller, margin float64) bool {
 	if p.voucher == nil || !p.voucher.sound {
 		bar = max(bar, min(threat.Plenty*linked, c.Bar(linked)))
 	}
+	if bar < p.size/2 && c.Witnesses && p.mayMissMembers() {
+		return false // The bar is low only for a network that is too small to save on another side.
+	}
 	return bar < 0 || p.clears(isSound, bar, margin)
 }
