@@ -326,3 +326,4 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [test-changes/holders-since-the-roll-call.md](test-changes/holders-since-the-roll-call.md) | The tests of holders that changed with its witnesses |
 | [test-changes/tracker-reviews.md](test-changes/tracker-reviews.md) | The tests that changed with the tracker's reviews |
 | [test-changes/checked-since-6c279caf.md](test-changes/checked-since-6c279caf.md) | A second reader's verdict on those four pages, and on the new proofs |
+| [test-changes/shards-need-more-callers.md](test-changes/shards-need-more-callers.md) | Why the test of shards has more callers |

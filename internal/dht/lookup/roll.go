@@ -11,6 +11,9 @@ import (
 // key has no more only if it has called the roll, and has asked the silent holders after the last pings left. A
 // partition may have healed just in time for those, and too late for earlier requests.
 
+// fewPings take no more of an uplink than a lookup's own requests do.
+const fewPings = 64
+
 // An attendance is how far a reader has come with that.
 type attendance struct {
 	// ready is false for a newcomer, until its list has come, and for a light client whose panel would be dear.
@@ -79,7 +82,8 @@ func (l *Lookup) attendance() attendance {
 // lacksRoomToCall reports whether a page with records is better off with a cursor. It is if the call would be dear, or
 // the peer's uplink is dropping packets, so that pings would only displace records.
 func (l *Lookup) lacksRoomToCall() bool {
-	return (l.stage == uncalled && l.Endpoint.Overload() == rpc.Link) || (l.Roll != nil && l.Roll.Dear(l.job, l.began))
+	dropping := l.Endpoint.Overload() == rpc.Link && l.Size() > fewPings
+	return (l.stage == uncalled && dropping) || (l.Roll != nil && l.Roll.Dear(l.job, l.began))
 }
 
 // callRoll calls it, unless that has been done.
