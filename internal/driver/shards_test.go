@@ -95,7 +95,7 @@ func TestShardsKeepEveryPromiseAndStopForACap(t *testing.T) {
 		var done atomic.Bool
 		defer callers.Wait()
 		defer done.Store(true)
-		for i := range 48 {
+		for i := range 256 {
 			callers.Go(func() {
 				for ; !done.Load(); time.Sleep(20 * time.Millisecond) {
 					h.find(t, reader, intents[i%len(intents)].Key, identityOf(3).Secret.Key())
