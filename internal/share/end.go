@@ -114,10 +114,14 @@ func (e Ended) unpoint(ctx context.Context, node *api.Client) error {
 	if isCatalog := hasPrefix && hasSuffix && notALabel == nil; e.Stays || !isCatalog {
 		return nil
 	}
+	if value, has, err := valueAt(ctx, node, label); err != nil || (has && value != e.Key.String()) {
+		return err
+	}
 	status, err := node.Status(ctx)
 	if err != nil {
 		return err
 	}
+	// A node that has been put back on a backup may not know of the other folder.
 	if p, unread := node.FindPointer(ctx, status.Peer, label); unread == nil && p.Value != e.Key.String() {
 		return nil
 	}

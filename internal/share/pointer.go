@@ -75,7 +75,7 @@ func (c *Catalog) unpoint(ctx context.Context, node *api.Client, id string) erro
 
 // isTaken reports whether the pointer leads to a key that the node publishes, and not for the folder with an ID.
 func (c *Catalog) isTaken(ctx context.Context, node *api.Client, id string) (bool, error) {
-	value, _, err := c.valueAt(ctx, node)
+	value, _, err := valueAt(ctx, node, c.label)
 	key, notAKey := lanternway.ParseKey(value)
 	if err != nil || notAKey != nil {
 		return false, err
@@ -93,18 +93,18 @@ func (c *Catalog) checkPointer(ctx context.Context, node *api.Client) error {
 	if c == nil || c.nextPoint == never {
 		return nil
 	}
-	_, has, err := c.valueAt(ctx, node)
+	_, has, err := valueAt(ctx, node, c.label)
 	if err == nil && !has {
 		c.nextPoint = time.Time{}
 	}
 	return err
 }
 
-// valueAt returns that of the node's own pointer with the label, if it has one.
-func (c *Catalog) valueAt(ctx context.Context, node *api.Client) (value string, has bool, err error) {
+// valueAt returns that of the node's own pointer with a label, if it has one.
+func valueAt(ctx context.Context, node *api.Client, label string) (value string, has bool, err error) {
 	own, err := node.Pointers(ctx)
 	for _, p := range own.Pointers {
-		if p.Label == norm.NFC.String(c.label) {
+		if p.Label == norm.NFC.String(label) {
 			return p.Value, true, nil
 		}
 	}

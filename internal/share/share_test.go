@@ -91,6 +91,10 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "DELETE /v1/pointers/films":
 		n.withdrawsPointer()
 		reply = map[string]string{"signed": "AQ=="}
+	case "GET /v1/status":
+		reply = api.Status{Peer: lanternway.PeerKey{1}, Role: "serving"}
+	case "GET /v1/pointers/" + lanternway.PeerKey{1}.String() + "/films":
+		reply = api.ProblemOf(lanternway.ErrTimedOut)
 	case "GET /v1/withdrawing":
 		reply = api.Published{Publications: append([]api.Publication{}, n.leaving...), Total: len(n.leaving)}
 	default:
@@ -388,4 +392,14 @@ func TestACatalogueThatIsDeletedBeforeItIsReadIsWrittenAgain(t *testing.T) {
 		_, err := os.Stat(path)
 		return err == nil
 	})
+}
+
+func TestAFolderThatEndsWhileLookupsFailLeavesAnotherFoldersPointer(t *testing.T) {
+	s, node := newShare(t, "films")
+	until(t, "all is in step", func() bool { return isInStep(t, s) })
+	node.with(func() { node.withdrawsPointer = func() { t.Error("the pointer is withdrawn") } })
+	earlier := Ended{Key: lanternway.KeyFromSHA256([32]byte{1}), Name: "old/" + s.Catalog.name()}
+	if err := earlier.unpoint(t.Context(), s.Node); err != nil {
+		t.Fatal(err)
+	}
 }
