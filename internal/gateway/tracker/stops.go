@@ -49,6 +49,12 @@ func (s *stops) noteStart(a announce) {
 	s.keys.Put([2]string{a.hash, a.client}, a.torrent)
 }
 
+func (s *stops) noteStop(a announce) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keys.Delete([2]string{a.hash, a.client})
+}
+
 func (s *stops) hasKeyOfStart(a announce) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -135,6 +141,7 @@ func (t *Tracker) heedStop(request timed, a announce) error {
 			return 0, nil
 		}
 		isBelieved.Store(true)
+		t.stops.noteStop(a)
 		t.unproven.take(a, nil)
 		t.stop(a.key(), a.client, a.place)
 		t.Refusals.Note(nil, a.key())
