@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lanternway/internal/gateway/lease/leasetest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 // Two histories look alike here. In both, Kubo has provided a file for a day, and the node has been off for longer.
@@ -59,4 +60,22 @@ func TestKubosRepeatOfANameIsPublishedOnlyIfItHasNews(t *testing.T) {
 			t.Errorf("%+v is found: %t, %v", step, got == repeat, err)
 		}
 	}
+}
+
+// Kubo sends the same for its user's second "ipfs name publish" of one value as for a repeat of its own.
+func TestANameThatItsUserRenewsIsSavedWithItsNewEnd(t *testing.T) {
+	n := newNamedNet(t)
+	rt, open := Embedded(n.nodes[0]), func(string) (string, error) { return "", nil }
+	for rt.leases.SavedName(n.secret.Key()).Value == "" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	renewed := n.sign(1, time.Hour+4*time.Minute)
+	if err := rt.publishName(t.Context(), peerIDOf(n.secret.Key()), []byte(renewed), true, open); err != nil {
+		t.Fatal(err)
+	}
+	got, err := n.find(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "renewed-name", got != renewed, "the call has succeeded, and readers get the record that ends sooner")
 }
