@@ -137,7 +137,8 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	// A libtorrent that can be called from one address only refuses a torrent that is full, like one that it lacks.
 	isLibtorrent := isAnswer && slices.Contains(onLibtorrent, a.program)
 	mayBeFull := isNamed && isLibtorrent && !canSpread(a.at)
-	if (mayBeFull || t.goesOn(a) || isExcused()) && !t.room.isDisowned(ctx, a, isLibtorrent) {
+	mayRun := mayBeFull || t.goesOn(a) || isExcused()
+	if mayRun && !t.room.isDisowned(ctx, a, isLibtorrent) {
 		return false, nil
 	}
 	m.contradicted.Store(time.Now().UnixMilli())
@@ -147,8 +148,8 @@ func (t *Tracker) checkStart(ctx context.Context, a announce, caller door.Caller
 	return false, refusal.ErrNotHeld
 }
 
-// goesOn reports whether a is the client's own word that a torrent has run since a start which was believed. A review may
-// have taken its refusal for a stop. libtorrent and rtorrent have a key for each torrent, which a stranger does not know.
+// goesOn reports whether a is the client's own word that a torrent has run since a start which was believed. A review
+// may have taken its refusal for a stop. libtorrent and rtorrent have a key for each torrent, which strangers lack.
 func (t *Tracker) goesOn(a announce) bool {
 	hasOwnKey := a.torrent != a.hash && (a.program == "rtorrent" || slices.Contains(onLibtorrent, a.program))
 	return a.event != "started" && hasOwnKey && t.stops.hasKeyOfStart(a)
