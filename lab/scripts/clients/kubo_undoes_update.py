@@ -1,7 +1,7 @@
 """An update of a name stands, although Kubo's repeat of its names comes while the node is slow.
 
-The node is paused for 16 s, about two minutes after Kubo's start. Meanwhile the user publishes under a new key, and then
-updates another name. --control leaves out the pause.
+The node is paused for 16 s, about two minutes after Kubo's start. Meanwhile the user publishes under a new key, and
+then updates another name. --control leaves out the pause.
 """
 
 import time
