@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/gateway/door"
 	"github.com/lanternway/lanternway/internal/gateway/lease"
+	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
 func TestOnlyAClientThatHasHeardTheHashDeniesIt(t *testing.T) {
@@ -48,4 +49,16 @@ func TestAClientWithAPeerIsNotAlone(t *testing.T) {
 	if door.IsAlone(at) {
 		t.Error("a client with a peer is alone")
 	}
+}
+
+// libtorrent does not announce when it is bound to an interface, and only stops listening at its other addresses.
+func TestAClientThatHasLeftLoopbackForItsInterfaceDeniesNothing(t *testing.T) {
+	client, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	before := netip.AddrPortFrom(ipv4Loopback, netip.MustParseAddrPort(client.Addr().String()).Port())
+	h := lease.Held{Key: numbered(1), Lease: lease.Lease{Program: "qbittorrent", At: before}}
+	knownbug.Shows(t, "bound-while-running", denies(t.Context(), h), "it still listens, and is taken for gone")
 }
