@@ -45,6 +45,18 @@ These are the shares of the lookups of saved keys that succeeded. Each row inclu
 **A quarter of the absent keys and publishes fail there, and that is open.** About 66% of the listed members answer, and a full panel needs 64.6%. A peer keeps its panel, so the same peers fail each time.
 A larger panel would pass, but it has more addresses than a home's router has room for.
 
+`peak-faults`, which `make peak` runs, was simulated whole. Both builds miss its bounds after half of the members have returned.
+
+| | Census | Now |
+|---|---|---|
+| Saved keys right within 5 s, where 96% are asked | 96.6% | 95.6% |
+| Absent keys that succeed | 87.2% | 88.2% |
+| Publishes saved | 97.8% | 88.8% |
+| p99 of saved keys 10 s after the four smaller faults | 0.7 to 0.9 s | 2.0 to 2.4 s |
+
+**In those runs four in five pages with records had a cursor even between the faults.** That was my mistake: a reader left the round that had just begun for it, because the next one was far off.
+With that mended, the small run has cursors on at most 3% of them during the outage, and on none afterwards. Its outage then has 98.1% in place of 98.9%, and the p99 afterwards is 2.2 s in place of 1.9. The tables of this page are from before.
+
 ## A call that fails for hours
 
 In soak seed 166b, 40 of 68 members answer and a reader needs 41. Each peer repeated three waves every 5 s, and the traffic was 4.4 times the calm rate. With the census it was about 2.6, and the limit is 3.

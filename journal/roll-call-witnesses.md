@@ -69,7 +69,7 @@ The last three were not kept, since none meets the bound and the seeds differ by
 
 ## What is left
 
-These are from reasoning, and nobody else has checked them.
+These are from reasoning, and [a second reader has checked them](test-changes/checked-since-6c279caf.md#the-proofs).
 
 | Case | The history that looks the same |
 |---|---|
