@@ -12,7 +12,7 @@
 So `attach` sets `Ipns.RepublishPeriod` to a minute, which is the least that Kubo takes, unless the user has set it. The node answers the attached Kubo's repeat at once, and publishes it only if it has news or adds a twelfth to the name's life.
 
 **Its cost.** One call on loopback for each name and minute. Kubo's repeat gives a name 48 hours, so a short `--lifetime` is now overridden within a minute, and not within 4 hours.
-Kubo reads a name's value before it takes its lock to repeat it, so a publish in that instant is undone. That was read in boxo's `republishEntry` and not seen, and the instant now comes 240 times as often.
+Kubo reads a name's value before it takes its lock to repeat it, so a publish in that instant is undone. That [has been seen](x-kubo-undoes-an-update.md), and the instant now comes 240 times as often.
 
 **Not chosen.** A DHT router beside the node's would keep each record where `routing get --offline` finds it, but would also offer it to any DHT server among Kubo's peers.
 
