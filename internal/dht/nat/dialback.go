@@ -40,6 +40,10 @@ type dialBack struct {
 	provenAt time.Time
 	// failures speak against a proof that has aged.
 	failures []failure
+	// suspects are clients who have failed to get in, and have been asked to try again as acquaintances.
+	suspects []suspect
+	// keptOut are the failures that last made the peer step down.
+	keptOut []failure
 	// missed counts the strangers who have failed to since then, the last of them at missedAt.
 	missed   int
 	missedAt time.Time
@@ -94,6 +98,8 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		i := slices.IndexFunc(f.expected, func(e knock) bool { return e.nonce == k.Nonce })
 		switch {
 		case i < 0:
+			f.ports.knocked(k.Nonce)
+			m.knockedAgain(f, q.Addr, k.Nonce)
 		case stranger:
 			m.enter(f, q.Addr)
 		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr):
@@ -120,7 +126,7 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 // enter takes a stranger who has got in. That is no proof while the NAT may remember whom an earlier life sent to.
 // Nor is a housemate, whose word does only while the community lives at home.
 func (m *Monitor) enter(f *family, from netip.AddrPort) {
-	f.entered, f.missed, f.failures = m.env.Now(), 0, nil
+	f.entered, f.missed, f.failures, f.suspects = m.env.Now(), 0, nil, nil
 	housemate := !m.env.Rules.Private && m.sharesLine(from, siteBits)
 	if !housemate && !f.entered.Before(m.forgotten) {
 		news := !f.proven
@@ -157,6 +163,8 @@ func (m *Monitor) probe(f *family) {
 	if m.restsOnHousemates(f) {
 		m.setOpen(f, false)
 	}
+	m.tryPort(f)
+	m.trySparePort(f)
 	overdue := m.amongClients(f) && f.due.Sub(m.env.Now()) > 2*desertedProbeGap
 	if (m.env.Now().Before(f.due) && !overdue) || !m.members.Knows(m.env.Self.Position) {
 		return
@@ -184,14 +192,14 @@ func (m *Monitor) probe(f *family) {
 		k := knock{m.env.Rand.Uint64(), stranger}
 		f.expected = append(f.expected, k)
 		byClient := m.asksForClient(f)
-		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient}
+		probe := &wire.Probe{Via: via, Nonce: k.nonce, Visitor: !stranger && byClient, Port: f.ports.forwarded}
 		m.ep.Call(m.ep.TableJob(), helper, probe, wait, func(reply *wire.Packet) {
 			refusal, refused := rpc.BodyOf[*wire.Refusal](reply)
 			probed, passedOn := rpc.BodyOf[*wire.Probed](reply)
 			switch {
 			case reply == nil:
 			case refused && refusal.Reason == wire.BadClock: // A helper who disagrees about the time has not tried.
-			case passedOn && f.proven: // All helpers may have named the same client.
+			case passedOn && (f.proven || f.open): // All helpers may have named the same client.
 			default:
 				answered++
 			}
@@ -200,25 +208,31 @@ func (m *Monitor) probe(f *family) {
 			}
 			// If that client's knock comes, we have our proof, and this counts for nothing.
 			if passedOn && probe.Visitor && m.isStranger(probed.Knocker) {
-				missed = append(missed, failure{helper.Position, probed.Knocker, began})
+				missed = append(missed, failure{helper, probed.Knocker, began})
 			}
 		})
 	}
 	m.env.After(wait, func() {
 		if len(missed) > 0 && f.entered.Before(began) {
-			m.miss(f, len(missed), missed...)
+			m.miss(f, missed)
 		}
 		if !f.open && f.barred >= probes {
 			f.missed = 0 // The port is shut to all, so the strangers' failures say nothing of a filter by host.
 		}
-		// A probe that was not answered says nothing about strangers. While most members are silent or have lapsed, all
-		// who do answer may be Sybils, who would like nothing better than to shut the last honest holder.
-		if g := &m.ep.Gauge; f.due.Equal(due) && g.ResponseRate() >= 0.5 && !(f.open && m.members.Depleted(min(g.ResponseRate(), g.SteadyRate()))) {
+		// A probe that was not answered says nothing about strangers.
+		if f.due.Equal(due) && m.mayJudge(f) {
 			if f.failed += answered; f.failed >= shutAfter {
 				m.setOpen(f, false)
 			}
 		}
 	})
+}
+
+// mayJudge reports whether missing knocks say anything. While most members are silent or have lapsed, all who do answer
+// may be Sybils, who would like nothing better than to shut the last honest holder.
+func (m *Monitor) mayJudge(f *family) bool {
+	g := &m.ep.Gauge
+	return g.ResponseRate() >= 0.5 && !(f.open && m.members.Depleted(min(g.ResponseRate(), g.SteadyRate())))
 }
 
 // amongClients reports whether a shut peer is answered, and yet no member of its small community is there.
