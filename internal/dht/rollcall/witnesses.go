@@ -27,8 +27,9 @@ type standing struct {
 	admitted time.Time
 	// vouched says that a voucher has answered who is neither new nor short. Any other may count only a side.
 	vouched bool
-	// reviewed is the size of its list at its last try, and claimed is the roll that others then had.
-	reviewed, claimed float64
+	// reviewed is the size of its list at its last try, and claimed is the roll that others then had. newcomers is how
+	// many then said that they were new.
+	reviewed, claimed, newcomers float64
 	// failing says that it has tried since and failed. It tries again at next, which is after pause.
 	failing, calling bool
 	next             time.Time
@@ -78,6 +79,7 @@ func (r *Roll) Review() {
 		s.calling, s.failing = false, !passed
 		if d := r.latest; d != nil && !d.began.Before(since.Add(-Lifetime)) {
 			s.reviewed, s.claimed = d.size, d.claimed()
+			s.newcomers = d.size * float64(d.there.heard-d.there.old) / float64(max(d.seats, 1))
 		}
 		if passed {
 			r.enrol(r.latest)
@@ -122,8 +124,13 @@ func (r *Roll) enrol(d *round) {
 	s.isNew, s.enrolled, s.cleared = false, min(max(s.enrolled, known, 1), r.kept), d.size
 }
 
-// giveUp stops waiting for the members who have been enrolled so far.
-func (s *standing) giveUp() { s.isNew, s.enrolled, s.failing = false, 0, false }
+// giveUp stops waiting for the members who have been enrolled so far, and for any whom others claim beyond the list.
+func (s *standing) giveUp(listed float64) { s.isNew, s.enrolled, s.cleared, s.failing = false, 0, listed, false }
+
+// shrinkTo takes an operator's word that only n members are left. Newcomers still do not stand in for any of them.
+func (s *standing) shrinkTo(n float64) {
+	s.enrolled, s.failing = min(s.enrolled, max(n-s.newcomers, 0)), false
+}
 
 // witnessed reports whether enough of those who have answered a round are old, which is to say not new. byWord says
 // that the count has passed by the word of others, and not by the peer's own roll.
@@ -131,7 +138,8 @@ func (d *round) witnessed(old int, bar Bar, byWord bool, margin float64) bool {
 	r := d.r
 	majority := func(n float64) float64 { return min(bar(n), toJoin(n)) }
 	need := majority(r.standing.enrolled)
-	if before := r.remembered(); byWord && before >= record.Quorum {
+	// Only a peer that has been away can have missed a fall of the roll.
+	if before := r.remembered(); byWord && r.standing.cleared == 0 && before >= record.Quorum {
 		need = min(threat.Plenty*before, majority(before))
 	}
 	// When a network is founded, its links count members who are still new.
@@ -171,15 +179,15 @@ func (d *round) mostAreCurrent() bool {
 	return d.clears(seats, max(toJoin(d.size), d.size/2), deviations)
 }
 
-// claimed returns the largest roll that a voucher has, or more members than could lie if the list were the whole
-// network.
+// claimed returns the largest roll that a voucher has, or more members than could lie if the peer's own roll were
+// right. The list is no measure of that, since liars stay in it while honest members are off.
 func (d *round) claimed() float64 {
 	claimants := slices.DeleteFunc(slices.Clone(d.called), func(p *member) bool { return p.said.Enrolled == 0 })
 	slices.SortFunc(claimants, func(a, b *member) int { return cmp.Compare(b.said.Enrolled, a.said.Enrolled) })
 	seats := 0
 	for _, p := range claimants {
 		seats += p.seats
-		if p.vouches || d.clears(seats, d.size/threat.OneIn, deviations) {
+		if p.vouches || d.clears(seats, max(d.size, d.r.kept)/threat.OneIn, deviations) {
 			return float64(p.said.Enrolled)
 		}
 	}
