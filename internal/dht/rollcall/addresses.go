@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lanternway/internal/keyspace"
+	"github.com/lanternway/lanternway/internal/wire"
 )
 
 // A node that starts with a new identity leaves the old one in the lists for half an hour, at the same address and
@@ -19,7 +20,10 @@ func (r *Roll) countAddresses() float64 {
 	taken, shared := map[netip.AddrPort]bool{}, 0
 	for e := range r.members.Zone.In(keyspace.All) {
 		c, usable := r.members.Contact(e)
-		if usable && taken[c.Addr] {
+		if !usable || e.Addrs()[wire.IPOf(c.Addr)] != c.Addr {
+			continue // It was only sighted there, and a liar may have relayed that.
+		}
+		if taken[c.Addr] {
 			shared++
 		}
 		taken[c.Addr] = true

@@ -36,3 +36,13 @@ func TestLiarsWhoShareAnAddressAreHeardOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersWhomALiarRelaysFromOneAddressStayOnTheRoll(t *testing.T) {
+	s := newScene(40)
+	for _, node := range s.members[:10] {
+		s.Roll.members.Sight(node.Position, s.members[39].Addr)
+	}
+	if s.Tick(); s.size() != 40 {
+		t.Errorf("the roll is %v", s.size())
+	}
+}
