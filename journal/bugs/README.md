@@ -6,12 +6,13 @@ says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
 their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md), [leads-since-da6697dd.md](leads-since-da6697dd.md) and [leads-since-da7dc983.md](leads-since-da7dc983.md) have the later ones.
 Those on protocol 4 are about [the core](leads-core-protocol-4.md), [files and gateways](leads-files-and-gateways.md), [operators](leads-operators-protocol-4.md), and [addresses and owners](leads-addresses-and-owners.md).
-Those on protocol 5 are about [the roll call](leads-roll-call.md), [operators](leads-operators-protocol-5.md), and [clients and pages](leads-clients-and-pages.md).
+Those on protocol 5 are about [the roll call](leads-roll-call.md), [operators](leads-operators-protocol-5.md), [clients and pages](leads-clients-and-pages.md), and [the connectors](leads-breaking-the-connectors.md).
 
 The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, unless they were written after that. [scripts.md](../scripts.md) says which are kept.
 
 ## Keeping records
 
+- [Newcomers still lifted a small side over the bar](holders/x-newcomers-pass-by-word.md)
 - [A newcomer took its time from liars](holders/x-time-from-liars.md)
 - [Lookups time out while a sole holder hands over under the least cap (open)](holders/x-slow-handover.md)
 - [Newcomers and old rolls passed roll calls on a small side](holders/x-newcomers-fill-the-roll.md)
@@ -166,6 +167,9 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [Saved keys are denied by a roll that is too low](lookups/x-roll-too-low.md)
+- [A light client with an early link denied what was saved beyond a partition](lookups/x-light-client-with-an-early-link.md)
+- [A cursor that was given for want of a roll call led to a time-out](lookups/x-cursor-led-nowhere.md)
 - [A spot check calls a page whole during a partition](lookups/x-spot-check-skips-roll.md)
 - [A reader on a small side returns a withdrawn record as settled](lookups/x-small-side-settles.md)
 - [Newcomers on one side of a partition defeated the roll call](lookups/x-newcomers-on-a-small-side.md)
@@ -255,6 +259,8 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Joining, links and addresses
 
+- [A fifth of liars stopped all saving after a night](membership/x-liars-claim-a-roll.md)
+- [`forget` did too much or nothing beside newcomers](membership/x-forget-and-newcomers.md)
 - [A club whose members all answer saves nothing, because a roll is too high](membership/x-roll-too-high.md)
 - [The last members to upgrade denied what the first had saved](membership/x-first-roll-after-upgrade.md)
 - [The wait for missing members outlasted the longest lifetime](membership/roll-waited-too-long.md)
@@ -472,6 +478,10 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## BitTorrent and IPFS programs
 
+- [A running torrent that a review took for stopped was never published again](leases/x-running-torrent-stays-withdrawn.md)
+- [A name that its user publishes again can keep its earlier end](leases/x-renewed-name-is-not-saved.md)
+- [Kubo's repeat of a name can undo an update](leases/x-kubo-undoes-an-update.md)
+- [Binding a running qBittorrent to its interface withdraws its torrents](leases/x-bound-while-running.md)
 - [Five bugs that random changes have shown](leases/random-changes.md)
 - [An announce that waited for its handshake overrode a later one](leases/earlier-announce-overrides-later.md)
 - [The torrents of a client that had quit stayed published](leases/client-quits-without-a-word.md)
@@ -685,6 +695,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Sharing and fetching files
 
+- [Withdrawing a folder during an outage withdrew another folder's catalogue](files/x-withdrawal-in-an-outage-takes-label.md)
 - [Withdrawing a shared folder ended the offer of a file elsewhere](files/x-withdrawn-folder-ends-offer.md)
 - [`share` served a resume file with the key to a private tracker](files/x-resume-file-is-served.md)
 - [`rare` miscounted the providers of torrents](files/x-rare-miscounts.md)
