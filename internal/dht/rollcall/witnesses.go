@@ -125,7 +125,9 @@ func (r *Roll) enrol(d *round) {
 }
 
 // giveUp stops waiting for the members who have been enrolled so far, and for any whom others claim beyond the list.
-func (s *standing) giveUp(listed float64) { s.isNew, s.enrolled, s.cleared, s.failing = false, 0, listed, false }
+func (s *standing) giveUp(listed float64) {
+	s.isNew, s.enrolled, s.cleared, s.failing = false, 0, listed, false
+}
 
 // shrinkTo takes an operator's word that only n members are left. Newcomers still do not stand in for any of them.
 func (s *standing) shrinkTo(n float64) {
