@@ -6,7 +6,7 @@
 import time
 from collections import Counter
 
-from harness import address, each, key, run, say, wait
+from harness import address, key, run, say, wait
 from harness.answers import community, lie
 from harness.clubs import word
 from harness.net import ips
