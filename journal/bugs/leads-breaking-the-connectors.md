@@ -14,7 +14,7 @@ A model tested the tracker's reviews, Kubo's repeats and every door on a small s
 ## Seen on real processes
 
 - In one of seven runs, a qBittorrent that had been suspended for 70 s had none of its seeds published afterwards, even after a forced announce and a restart of the node. The script did not look whether the client was still alive.
-- In one run of `clients/random_changes` on overloaded cores, the changes to rtorrent did not come to an end. Its main thread waited for a lock. This was not traced.
+- On overloaded cores, `clients/random_changes --client=rtorrent` did not end in 11 of 16 runs, on builds with and without the fix above. In the one that was examined, rtorrent hung in its own `Download::hash_stop`, under a remote call. The script sets no time limit on those.
 - On a small side, no IPNS name resolves, not even at its own node, and `get OWNER/LABEL` fails although it has the pointer and the files at hand.
 - There a publish says "most members are silent" and is not marked findable, while the status says that records can be found. They can. `share --once` then waits for over 90 s, and sets no pointer.
 - After the healing, the status still calls a name refused that has been saved since.
