@@ -24,7 +24,7 @@ Both bugs are open, though the first is cured for a node that keeps its address.
 
 It costs nothing while no address is shared. It does not help a node whose address or port changes with its identity, or once the dead take the list over 128. A light client still counts identities until they lapse.
 
-On real processes, nine restarts among ten members stopped saving from the seventh on, and with the fix every publish was saved. When the whole club was then off for a night, it saved again, but absent keys timed out as `holders_catching_up` for the 200 s that were watched. They did so without the fix too. The likely cause is that the nine dead identities are remembered as members who may have saved meanwhile.
+On real processes, nine restarts among ten members stopped saving from the seventh on, and with the fix every publish was saved. When the whole club was then off for a night, it saved again, but absent keys timed out as `holders_catching_up` for the 200 s that were watched. They did so without the fix, and with protocol 4, too. The likely cause is that the nine dead identities are remembered as members who may have saved meanwhile.
 
 **What is open.** Ten guests at addresses of their own who join a club of 12 and leave together still stop it from saving, and so can an attacker. The 12 cannot tell that from a partition, beyond which the ten save with four liars who answer on both sides. That makes 14 of 22, which is the writer's bar. So no rule for the old members alone is sound, and the guests must give up something too.
 These were weighed by reasoning, and none was built.
