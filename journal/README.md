@@ -327,3 +327,4 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [test-changes/tracker-reviews.md](test-changes/tracker-reviews.md) | The tests that changed with the tracker's reviews |
 | [test-changes/checked-since-6c279caf.md](test-changes/checked-since-6c279caf.md) | A second reader's verdict on those four pages, and on the new proofs |
 | [test-changes/shards-need-more-callers.md](test-changes/shards-need-more-callers.md) | Why the test of shards has more callers |
+| [test-changes/two-late-changes.md](test-changes/two-late-changes.md) | Two tests that the last fixes of the roll call changed |

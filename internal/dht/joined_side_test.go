@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// The readers list only seven of the eight signers.
-func TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied(t *testing.T) {
+// The readers list only seven of the eight signers. Seven of twelve are too few to admit the newcomer, or to save.
+func TestARecordThatSevenHaveSignedWithANewcomerBeyondAPartitionIsNotDenied(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12)
 	near, far := w.nodes[:5:5], w.nodes[5:12:12]
@@ -19,8 +19,8 @@ func TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied(t *te
 	}
 	w.add().startWith(far[0].contact)
 	w.run(3 * time.Minute)
-	far[1].save(provide(0))
+	far[1].leaveFindable(provide(0))
 	if errors.Is(near[1].find(content(0)).Err, ErrNotFound) {
-		t.Error("a saved key is not found")
+		t.Error("a findable key is not found")
 	}
 }

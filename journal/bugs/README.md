@@ -167,6 +167,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 
 ## Lookups
 
+- [Liars who join during a long partition let both sides pass](lookups/x-lying-newcomers.md)
 - [Saved keys are denied by a roll that is too low](lookups/x-roll-too-low.md)
 - [A light client with an early link denied what was saved beyond a partition](lookups/x-light-client-with-an-early-link.md)
 - [A cursor that was given for want of a roll call led to a time-out](lookups/x-cursor-led-nowhere.md)

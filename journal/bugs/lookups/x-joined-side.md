@@ -12,4 +12,4 @@ Nobody lies. If the newcomer joins just before the partition, every lookup times
 **Not tried.** The reader cannot tell this from seven members who have left. The writer can tell that five are silent, and that one signer has joined since. It could count only the signers that were listed before the silence began,
 at the price that a club which has just lost members saves nothing with newcomers until the lost have lapsed.
 
-**Test.** `TestARecordThatSevenHaveSavedWithANewcomerBeyondAPartitionIsNotDenied` is expected to fail. The script is `partitions/newcomer_on_the_far_side`.
+**Test.** [The roll call](../../roll-call.md) has since cured it, and `TestARecordThatSevenHaveSignedWithANewcomerBeyondAPartitionIsNotDenied` passes. The script is `partitions/newcomer_on_the_far_side`.
