@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lanternway/internal/dht/membership/membershiptest"
 	"github.com/lanternway/lanternway/internal/dht/rpc"
 	"github.com/lanternway/lanternway/internal/dht/rpc/rpctest"
+	"github.com/lanternway/lanternway/internal/knownbug"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -274,4 +275,16 @@ func TestTheWaitForARollThatOthersClaimEndsWithTheLongestLifetime(t *testing.T) 
 	if s.run(s.env.Rules.MaxLifetime); !s.passes(ToSave) {
 		t.Error("the wait has not ended")
 	}
+}
+
+// A fifth of all IDs are a quarter of the members if some honest peers are behind NATs.
+func TestAQuarterOfTheMembersCannotStopAllSavingAfterAPowerCut(t *testing.T) {
+	s := newScene(40)
+	s.Restore(nil, 40)
+	s.answer(40, wire.Pong{Back: true, Enrolled: 40})
+	for _, node := range s.members[:10] {
+		node.Serve = func(q *rpc.Inquiry) { q.Reply(&wire.Pong{Enrolled: 1000}) }
+	}
+	s.run(time.Hour)
+	knownbug.Shows(t, "claimed-roll", !s.passes(ToSave), "all 40 members answer, and nothing is saved for an hour")
 }
