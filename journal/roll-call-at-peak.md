@@ -108,3 +108,4 @@ The checker still exits with 1, for three rules. I read one `invented` of 13: an
 - After seven in ten have returned, publishes wait about 10 s for members who are catching up, and absent keys fail for 12 s.
 - A writer's own call waits for an earlier one that is held open for slow members, and loses that much of its time.
 - Over an uplink that drops packets, renewals call the roll, and that took 3 to 8 s. A renewal now counts as delivered once it has its receipts. `TestBriefRecordsStaySavedWhileLookupsFillTheirOwnersUplink` still counts lapsed records on 5 of 12 seeds, where the census did on 3. Without that change it was 6, with two to four times as many. Seed 10 shows it.
+  A renewal over such an uplink now goes by any round of the last 10 s, which shows more than the glance that it may do with otherwise. That left 3 of 12 seeds, which are 2, 4 and 8. Giving its pings the renewal's own priority cured none of those.

@@ -50,6 +50,10 @@ func (f Finder) CallRoll(job *rpc.Job, glance float64, roundTrip time.Duration, 
 	}
 	now := f.Env.Now()
 	call := rollcall.Call{Job: job, Bar: rollcall.ToSave, Since: now, Until: now.Add(roundTrip * 3 / 2)}
+	if glance > 0 && f.Endpoint.Overload() == rpc.Link {
+		// A recent round shows more than a glance, and a new one may end after the record has.
+		call.Since = now.Add(-rollcall.Lifetime)
+	}
 	return f.Roll.Call(call, done)
 }
 
