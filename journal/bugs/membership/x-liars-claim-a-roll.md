@@ -9,7 +9,8 @@ The claim is ignored once most members have passed a call, and none can. The lon
 
 **Fix.** The claimants must be over a fifth of the peer's own roll, if that is larger than its list. At the end of the wait the peer stops heeding claims until its next start.
 
-**What is left.** Liars who are over a fifth of the members still stop all saving after a night or a power cut. A fifth of all IDs are that many if some honest peers are behind NATs.
+**What is left.** Liars who are over a fifth of the members still stop all saving after a night or a power cut. A fifth of all IDs are that many if some honest peers are behind NATs. Five among 21 did so on real nodes.
+That is the open bug `claimed-roll`, and `TestAQuarterOfTheMembersCannotStopAllSavingAfterAPowerCut` is expected to fail. No cure was tried.
 A newcomer has no roll of its own, and goes by its list until most members have passed.
 
 **Tests.** `TestAFifthOfTheRollCannotClaimALargerOne` and `TestTheWaitForARollThatOthersClaimEndsWithTheLongestLifetime`.
