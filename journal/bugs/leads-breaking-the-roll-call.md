@@ -30,7 +30,7 @@ The script is `partitions/long_partition`, with 13 of 32 honest members cut off 
 | Single publishes | 154 findable, none saved | 154 saved |
 | New keys of a library | None saved | 280 saved |
 
-None of the lookups from 60 to 130 s after the healing failed, though 336 of the members' 752 had a cursor. A network of 40 has no caches. The run was not repeated with the fixes above.
+None of the lookups from 60 to 130 s after the healing failed, though 336 of the members' 752 had a cursor. All of those were of the hot key, whose page was probably full by then. A network of 40 has no caches. The run was not repeated with the fixes above.
 
 ## Earlier finds, run again
 
