@@ -82,3 +82,15 @@ Issue 81 ends a wrong answer only with two histories that look alike, in which a
 | Among 8 to 10 members, and a newcomer that has lost its first store | **No proofs.** The first has a known cure. The second could count as new, which would only delay saving |
 
 The other changed rows of [the limits](../../docs/limits/lookups.md) only narrow earlier cases. Their table of bars agrees with `rollcall/bars.go` and `settle.go`.
+
+## The changes after 24ddd88a
+
+A second model that wrote none of them read every changed or removed line of the tests from 24ddd88a to 287fc50f. No assertion about an answer has become weaker.
+
+| Change | Verdict |
+|---|---|
+| [The test of shards has 256 callers](shards-need-more-callers.md) | The old test was not wrong: it showed that 48 callers get under half as many answers as before. That load was only its set-up, though. Every assertion is the same, is made on more calls, and passes. The cost is in `docs/bugs.md`, but no test now fails if it grows until 256 callers are too few |
+| `known_routers_test.go` is deleted | Its four expected failures are now ordinary tests, in `forwarded_test.go`, `other_port_test.go` and `subnet_test.go`. Each demands the opposite of its symptom, and more |
+| The expected failure `two-silent-clients` is now `lying-knockers` | The old case is an ordinary test that watches for 40 minutes. The new one has lost the check that the member serves before the clients come, so it would also "show" its bug on a member that never served again after its restart. The ordinary test has the same set-up and would fail then |
+| `dear_test.go` and `wire_test.go` | They follow a new parameter and new fields, with the same values. The example of a Probe sets none of the three new flags |
+| The other files | They only gain tests, and two routes of a fake node |
