@@ -17,7 +17,7 @@ A PUT gives 200 with its receipt. Three more clients then join, and it still ser
 | Only outgoing ones do, but Linux's connection tracking keeps a flow that is in use | Broken in 1 of 1 |
 | The first router, with the build from before | The home was still a client at 724 s, in 1 of 1 |
 
-The second router was meant as the control. No run had a router that ends a flow in use, so the earlier build is the only control.
+The second router was meant as the control. A shorter run there showed the client's flow still alive after the host's own entry had expired. No run had a router that ends a flow in use, so the earlier build is the only control.
 
 **Cause.** `askAgain` opens the router to the client. `Shuns` then keeps the node from answering, so that `Acquaintances` forgets the client after 5 to 10 minutes. That assumes that the router forgets too.
 But the client goes on sending every few seconds, and that keeps the router open, as RFC 4787 allows. Its next datagram passes for a stranger's, and `enter` takes it as a proof.
