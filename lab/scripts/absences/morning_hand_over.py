@@ -1,10 +1,10 @@
 """A doubt about missing members ends with the hand-over.
 
-20 of 32 members go off, and the other 12 save updates and new keys. Then 11 of those go off, and the 20 return.
-Nobody lies. The 20 join through the one holder alone, and so take its word for the 11. Any other single member
-could be a liar.
+20 of 32 members go off, and the other 12 publish updates and new keys. They are too few to save those, so findable is
+enough. Then 11 of the 12 go off, and the 20 return. Nobody lies. The 20 join through the one holder alone, and so take
+its word for the 11. Any other single member could be a liar.
 
-No saved key may be denied. The doubt must end with the hand-over: 10 s after three of the 20 hold every version, a
+No such key may be denied. The doubt must end with the hand-over: 10 s after three of the 20 hold every version, a
 key without records may time out only as network_split, since 11 of 32 look like the other side of a partition. Then
 the 11 come back, and from a minute later such lookups must end with "not found". The hand-over must end within a
 minute. That is checked last, since it is an open bug.
@@ -29,13 +29,13 @@ def main(net, control):
     def save(some, version):
         for i, owner in enumerate(few):
             owner.batch(some[i::12], addresses=[harness.address(version)], ttl_seconds=86400)
-        wait(
-            lambda: sum(owner.saved(some[i::12]) for i, owner in enumerate(few)) == len(some),
-            400,
-            "the library to be saved",
-            2,
-        )
-        say(len(some), "keys are saved")
+
+        def published():
+            states = [p for i, owner in enumerate(few) for p in owner.progress(some[i::12])]
+            return sum(bool(p["saved"] or (version == 2 and p.get("findable"))) for p in states)
+
+        wait(lambda: published() == len(some), 400, "the library to be published", 2)
+        say(len(some), "keys are published")
 
     save(keys[:count], 1)
     each(Node.stop, later)
