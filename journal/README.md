@@ -328,3 +328,4 @@ A script that a page names is in [lab/scripts](../lab/scripts/README.md), or els
 | [test-changes/checked-since-6c279caf.md](test-changes/checked-since-6c279caf.md) | A second reader's verdict on those four pages, and on the new proofs |
 | [test-changes/shards-need-more-callers.md](test-changes/shards-need-more-callers.md) | Why the test of shards has more callers |
 | [test-changes/two-late-changes.md](test-changes/two-late-changes.md) | Two tests that the last fixes of the roll call changed |
+| [test-changes/morning-hand-over.md](test-changes/morning-hand-over.md) | A script whose set-up saved with too few members |

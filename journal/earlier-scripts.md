@@ -80,3 +80,5 @@ The last is a lead. By the code, a page in the middle of a walk that skips or fa
 
 `store-link-target-away` and `url-non-joiner` could not save a record when all the cases of their file were run together. Each passes alone.
 The cases before them each add a member to the same ten and stop it for good, so this is probably the open bug dead-identities.
+
+Since that run, the cure for one-blocked-client has been [undone](bugs/addresses/ad5-open-port-called-closed.md), so `reaching/one-blocked-client-ends-membership` will report its bug again.

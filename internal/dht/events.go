@@ -25,9 +25,6 @@ func (p *Peer) serve(q *rpc.Inquiry) {
 		p.noteClock()
 		p.noteVisit(q.Asker())
 		p.nat.Visited(q)
-		if p.nat.Shuns(q.Addr) {
-			return
-		}
 		p.knocker.Visited(q)
 		// Nobody listens at the port that a knock comes from, so it is no place to call back.
 		if _, knock := q.Body.(*wire.Knock); !knock {

@@ -57,68 +57,26 @@ func TestAMemberWithAnOpenPortServesOnThoughItMissedAJoin(t *testing.T) {
 	}
 }
 
-// servesOn fails unless n serves throughout the next 40 minutes.
-func (n *node) servesOn(beside string) {
-	n.w.Helper()
-	for range 40 * 6 {
-		if n.w.run(10 * time.Second); n.Role() != Serving {
-			n.w.Fatalf("beside %s it is %v", beside, n.Role())
+// The router goes on letting a host in for as long as that keeps sending, as RFC 4787 allows.
+func TestAClientThatWasKeptOutProvesNothingByKeepingTheRouterOpen(t *testing.T) {
+	t.Parallel()
+	w := newPublicWorld(t, 7, nil)
+	n := w.addAtHome(byHost)
+	router, heard := n.lets, map[netip.Addr]time.Time{}
+	n.lets = func(from netip.AddrPort) bool {
+		lets := router(from) || w.now.Sub(heard[from.Addr()]) < nat.Memory
+		if lets {
+			heard[from.Addr()] = w.now
 		}
+		return lets
 	}
-}
-
-func TestOneBlockedStrangerDoesNotShutAMemberThatNoStrangerHasTried(t *testing.T) {
-	t.Parallel()
-	for name, router := range map[string]gateway{"a blocked client": byPort, "a blocked member": forwarded} {
-		w := newPublicWorld(t, 7, nil)
-		n := w.addAtHome(forwarded).start()
-		w.run(12 * time.Minute)
-		stranger := w.addAtHome(router)
-		w.cut(func(a, b *node) bool { return a == stranger && b == n })
-		stranger.start()
-		n.servesOn(name)
-	}
-}
-
-func TestTwoClientsWhoWillNotKnockDoNotShutAProvenMember(t *testing.T) {
-	t.Parallel()
-	w, n, _ := provenHome(t)
-	n.kill()
 	n.start()
-	w.run(time.Minute)
-	one, two := w.addAtHome(byPort), w.addAtHome(byPort)
-	w.cut(func(a, b *node) bool { return (a == one || a == two) && b == n })
-	one.start()
-	two.start()
-	n.servesOn("two silent clients")
-}
-
-func TestABlockedClientDoesNotExcuseARouterThatKeepsAnotherOut(t *testing.T) {
-	t.Parallel()
-	w := newPublicWorld(t, 7, nil)
-	n := w.addAtHome(byHost).start()
 	w.run(12 * time.Minute)
-	blocked := w.addAtHome(byPort)
-	w.cut(func(a, b *node) bool { return a == blocked && b == n })
-	blocked.start()
+	w.addAtHome(byPort).start()
 	w.run(3 * time.Minute)
-	w.addAtHome(byPort).start()
-	if w.run(5 * time.Minute); n.Role() != Client {
-		t.Errorf("it is %v", n.Role())
-	}
-}
-
-func TestAPortThatIsForwardedAfterAClientWasKeptOutIsNoticed(t *testing.T) {
-	t.Parallel()
-	w := newPublicWorld(t, 7, nil)
-	n := w.addAtHome(byHost).start()
-	w.run(12 * time.Minute)
-	w.addAtHome(byPort).start()
-	if w.run(3 * time.Minute); n.Role() != Client {
-		t.Fatalf("with its port shut it is %v", n.Role())
-	}
-	n.lets = nil
-	if w.run(2 * nat.Memory); n.Role() != Serving {
-		t.Errorf("it is %v", n.Role())
+	for minute := range 30 {
+		if w.run(time.Minute); n.Role() != Client {
+			t.Fatalf("%d minutes later it is %v", minute, n.Role())
+		}
 	}
 }

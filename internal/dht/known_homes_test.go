@@ -9,21 +9,18 @@ import (
 	"github.com/lanternway/lanternway/internal/knownbug"
 )
 
-func TestClientsWhoKnockOnlyOnceTheyAreSentToDoNotShutAProvenMember(t *testing.T) {
+func TestTwoClientsWhoWillNotKnockDoNotShutAProvenMember(t *testing.T) {
 	t.Parallel()
 	w, n, _ := provenHome(t)
 	n.kill()
 	n.start()
-	w.run(time.Minute)
-	one, two, sentTo := w.addAtHome(byPort), w.addAtHome(byPort), map[*node]bool{}
-	w.tap = func(from *node, d Datagram) bool {
-		if from == n {
-			sentTo[w.at(d.To)] = true
-		}
-		return (from != one && from != two) || d.To != n.contact.Addr || sentTo[from]
+	if w.run(time.Minute); n.Role() != Serving {
+		t.Fatalf("it is %v", n.Role())
 	}
+	one, two := w.addAtHome(byPort), w.addAtHome(byPort)
+	w.cut(func(a, b *node) bool { return (a == one || a == two) && b == n })
 	one.start()
 	two.start()
 	w.run(6 * time.Minute)
-	knownbug.Shows(t, "lying-knockers", n.Role() == Client, "a member with an open port has stepped down")
+	knownbug.Shows(t, "two-silent-clients", n.Role() == Client, "a member with an open port has stepped down")
 }

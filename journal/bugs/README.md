@@ -6,7 +6,7 @@ says "open" may have been closed since. [docs/bugs.md](../../docs/bugs.md) lists
 A name such as `k1-` is the code that the bug has in tests, and `x-` marks one without a code. [at-29c9538.md](at-29c9538.md) has the codes with
 their states and tests at that commit, and [leads.md](leads.md) the suspicions that nobody had followed to the end. [leads-since-664b5929.md](leads-since-664b5929.md), [leads-since-da6697dd.md](leads-since-da6697dd.md) and [leads-since-da7dc983.md](leads-since-da7dc983.md) have the later ones.
 Those on protocol 4 are about [the core](leads-core-protocol-4.md), [files and gateways](leads-files-and-gateways.md), [operators](leads-operators-protocol-4.md), and [addresses and owners](leads-addresses-and-owners.md).
-Those on protocol 5 are about [the roll call](leads-roll-call.md), [its later fixes](leads-breaking-the-roll-call.md), [operators](leads-operators-protocol-5.md), [clients and pages](leads-clients-and-pages.md), and [the connectors](leads-breaking-the-connectors.md).
+Those on protocol 5 are about [the roll call](leads-roll-call.md), [its later fixes](leads-breaking-the-roll-call.md), [operators](leads-operators-protocol-5.md), [reachability](leads-breaking-reachability.md), [clients and pages](leads-clients-and-pages.md), and [the connectors](leads-breaking-the-connectors.md).
 
 The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, unless they were written after that. [scripts.md](../scripts.md) says which are kept.
 
@@ -278,7 +278,7 @@ The scripts that pages name are mostly in `journal/bugs/scripts` at 48d5d43a, un
 - [After a restore, a node kept publishing its old IP](addresses/ad2-restored-node-keeps-old-ip.md)
 - [A housemate's knock made a member of a laptop that no stranger could reach](addresses/ad4-housemate-opens-a-node.md)
 - [A member whose forwarding was lost served for good](addresses/ad4-proof-never-aged.md)
-- [A member with an open port called itself closed](addresses/ad5-open-port-called-closed.md)
+- [A member with an open port calls itself closed (partly fixed)](addresses/ad5-open-port-called-closed.md)
 - [A late heartbeat took back a move](addresses/ad6-late-heartbeat.md)
 - [With a program published, a move took 20 s to show](addresses/ad6-program-delays-new-address.md)
 - [A neighbour made a home "unreachable", and light clients timed out on a LAN](addresses/ad7-neighbours-and-lans.md)

@@ -3,7 +3,7 @@
 A model that wrote none of them read [the fixes for open ports that were called closed](addresses/ad5-open-port-called-closed.md) and [those for neighbours and LANs](addresses/ad7-neighbours-and-lans.md).
 It then tested 287fc50f for a quarter of an hour, with unchanged programs behind Linux routers in network namespaces. "Before" is a build of protocol 5 from before those fixes.
 
-Both finds come from 57dafae4, take no liar, and are open. In both, seven servers are joined by a home with no forwarded port, whose router lets in every port of a host that was sent to.
+Both finds come from 57dafae4, which has since been undone, and take no liar. In both, seven servers are joined by a home with no forwarded port, whose router lets in every port of a host that was sent to.
 That home serves until a stranger fails to get in. While it serves, a record is called saved although only seven reachable peers have signed, which breaks the first promise. No wrong lookup was seen.
 
 ## A client that was kept out later proves the port open

@@ -40,10 +40,6 @@ type dialBack struct {
 	provenAt time.Time
 	// failures speak against a proof that has aged.
 	failures []failure
-	// suspects are clients who have failed to get in, and have been asked to try again as acquaintances.
-	suspects []suspect
-	// keptOut are the failures that last made the peer step down.
-	keptOut []failure
 	// missed counts the strangers who have failed to since then, the last of them at missedAt.
 	missed   int
 	missedAt time.Time
@@ -99,7 +95,6 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 		switch {
 		case i < 0:
 			f.ports.knocked(k.Nonce)
-			m.knockedAgain(f, q.Addr, k.Nonce)
 		case stranger:
 			m.enter(f, q.Addr)
 		case !f.expected[i].stranger && !m.acquaintances.Has(q.Addr):
@@ -126,7 +121,7 @@ func (m *Monitor) Visited(q *rpc.Inquiry) {
 // enter takes a stranger who has got in. That is no proof while the NAT may remember whom an earlier life sent to.
 // Nor is a housemate, whose word does only while the community lives at home.
 func (m *Monitor) enter(f *family, from netip.AddrPort) {
-	f.entered, f.missed, f.failures, f.suspects = m.env.Now(), 0, nil, nil
+	f.entered, f.missed, f.failures = m.env.Now(), 0, nil
 	housemate := !m.env.Rules.Private && m.sharesLine(from, siteBits)
 	if !housemate && !f.entered.Before(m.forgotten) {
 		news := !f.proven
@@ -199,7 +194,7 @@ func (m *Monitor) probe(f *family) {
 			switch {
 			case reply == nil:
 			case refused && refusal.Reason == wire.BadClock: // A helper who disagrees about the time has not tried.
-			case passedOn && (f.proven || f.open): // All helpers may have named the same client.
+			case passedOn && f.proven: // All helpers may have named the same client.
 			default:
 				answered++
 			}
@@ -208,13 +203,13 @@ func (m *Monitor) probe(f *family) {
 			}
 			// If that client's knock comes, we have our proof, and this counts for nothing.
 			if passedOn && probe.Visitor && m.isStranger(probed.Knocker) {
-				missed = append(missed, failure{helper, probed.Knocker, began})
+				missed = append(missed, failure{helper.Position, probed.Knocker, began})
 			}
 		})
 	}
 	m.env.After(wait, func() {
 		if len(missed) > 0 && f.entered.Before(began) {
-			m.miss(f, missed)
+			m.miss(f, len(missed), missed...)
 		}
 		if !f.open && f.barred >= probes {
 			f.missed = 0 // The port is shut to all, so the strangers' failures say nothing of a filter by host.

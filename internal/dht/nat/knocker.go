@@ -66,12 +66,9 @@ func (k *Knocker) Visited(q *rpc.Inquiry) {
 	}
 }
 
-// client draws one who could knock at addr just now. If only is valid, no other will do.
-func (k *Knocker) client(addr, only netip.AddrPort) []visit {
+// client draws one who could knock at addr just now.
+func (k *Knocker) client(addr netip.AddrPort) []visit {
 	return env.Draw(k.env.Rand, slices.DeleteFunc(slices.Clone(k.clients), func(v visit) bool {
-		if only.IsValid() && v.Addr != only {
-			return true
-		}
 		return k.env.Since(v.at) > visitLasts || v.Addr.Addr() == addr.Addr() || wire.IPOf(v.Addr) != wire.IPOf(addr)
 	}), 1)
 }
@@ -87,14 +84,14 @@ func (k *Knocker) ServeProbe(q *rpc.Inquiry, probe *wire.Probe) {
 		asker.Addr = netip.AddrPortFrom(q.Addr.Addr(), probe.Port)
 	}
 	if probe.Visitor && q.Room >= wire.KnockSize+wire.MaxProbedSize {
-		for _, client := range k.client(q.Addr, probe.Knocker) {
+		for _, client := range k.client(q.Addr) {
 			q.Reply(&wire.Probed{Knocker: client.Addr})
 			k.ep.Tell(wire.ForTable, client.Contact, &wire.Introduce{Contact: asker, Nonce: probe.Nonce})
 			return
 		}
 	}
 	q.Reply(&wire.Pong{})
-	if q.Room < wire.KnockSize || probe.Knocker.IsValid() {
+	if q.Room < wire.KnockSize {
 		return
 	}
 	if probe.Via == 0 || probe.Via == k.env.Self.Position {

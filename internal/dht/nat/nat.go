@@ -214,7 +214,7 @@ func (m *Monitor) SetLocal(local []netip.AddrPort) {
 	m.setLocal(local)
 	for i := range m.families {
 		f := &m.families[i]
-		f.missed, f.failures, f.suspects = 0, nil, nil // Those strangers came before the change.
+		f.missed, f.failures = 0, nil // Those strangers came before the change.
 		f.restart()
 		f.ports.due = time.Time{}
 		m.followMachine(f, &before)

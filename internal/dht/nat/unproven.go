@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternway/lanternway/internal/dht/membership"
 	"github.com/lanternway/lanternway/internal/dht/threat"
-	"github.com/lanternway/lanternway/internal/wire"
+	"github.com/lanternway/lanternway/internal/keyspace"
 )
 
 // Some NATs admit every port of a host that was sent to. Where a peer has sent to all members, that looks like an open
@@ -26,7 +26,7 @@ const maxFailures = 16
 
 // A failure is one member's word that a stranger's host has tried to get in, in vain.
 type failure struct {
-	witness wire.Contact
+	witness keyspace.Point
 	host    netip.AddrPort
 	at      time.Time
 }
@@ -43,7 +43,7 @@ func (m *Monitor) Listed(e membership.Entry) {
 		if f := &m.families[v]; f.open && addr.IsValid() {
 			listening := m.env.Since(f.opened) > unprovenGap && m.env.Since(f.reconnected) > Memory
 			if listening && m.isStranger(addr) {
-				m.recheckMember(f, failure{wire.Contact{ID: e.ID(), Addr: addr}, addr, m.env.Now()})
+				m.miss(f, maxMissed, failure{e.Position, addr, m.env.Now()})
 			}
 			return
 		}
@@ -67,7 +67,7 @@ func (m *Monitor) asksForClient(f *family) bool {
 	switch {
 	case !m.unproven(f):
 		return false
-	case f.proven, f.open:
+	case f.proven:
 		return f.backoff == minProbeGap // The last round has brought a knock.
 	}
 	return !m.inDoubt(f) || m.env.Rand.IntN(2) == 0
@@ -77,52 +77,38 @@ func (m *Monitor) inDoubt(f *family) bool {
 	return f.missed >= maxMissed && m.env.Since(f.missedAt) < doubtLasts
 }
 
-// miss takes clients who have failed to get in. Liars can invent those, so they count only against a verdict that has
+// miss takes strangers who have failed to get in. Liars can invent those, so they count only against a verdict that has
 // no recent proof. Nor do they count at a port that no acquaintance has got through, since that may be forwarded at any
 // time.
-func (m *Monitor) miss(f *family, failures []failure) {
+func (m *Monitor) miss(f *family, strangers int, failures ...failure) {
 	if !m.unproven(f) || (!f.open && !m.inDoubt(f)) {
 		return
+	}
+	if f.proven {
+		if !m.refute(f, failures) {
+			return
+		}
+		f.proven, f.failures, strangers = false, nil, maxMissed
 	}
 	if m.env.Since(f.missedAt) >= doubtLasts {
 		f.missed = 0
 	}
-	if f.open && (f.proven || f.missed+len(failures) >= maxMissed) {
-		m.recheckClients(f, failures)
-		return
+	if f.missed, f.missedAt = f.missed+strangers, m.env.Now(); m.inDoubt(f) {
+		m.setOpen(f, false)
 	}
-	f.missed, f.missedAt = f.missed+len(failures), m.env.Now()
-}
-
-// shutOut takes the failures of a host that has got through since we sent to it, and so was kept out by our own router.
-func (m *Monitor) shutOut(f *family, failures ...failure) {
-	if !m.unproven(f) || !f.open {
-		return
-	}
-	if f.proven && !m.refute(f, failures) {
-		return
-	}
-	f.keptOut, f.suspects = slices.Concat(f.failures, failures), nil
-	f.proven, f.failures, f.missed, f.missedAt = false, nil, maxMissed, m.env.Now()
-	m.setOpen(f, false)
 }
 
 // refute reports whether enough failures have come to overturn a proof that has aged. Each needs a host and a witness
-// of its own, so the liars that the members may have among them are too few.
+// of its own. So one blocked pair is too few, and so are the liars that the members may have among them.
 func (m *Monitor) refute(f *family, failures []failure) bool {
+	f.failures = slices.DeleteFunc(f.failures, func(r failure) bool { return m.env.Since(r.at) > doubtLasts })
 	for _, r := range failures {
-		if m.isNews(f, r) {
+		r.host = m.door(m.ep.Source(r.host))
+		repeats := func(old failure) bool { return old.witness == r.witness || old.host == r.host }
+		if !slices.ContainsFunc(f.failures, repeats) {
 			f.failures = append(f.failures, r)
 		}
 	}
 	liars := max(m.members.Zone.Len()/threat.OneIn, 1)
 	return len(f.failures) >= min(liars+1, maxFailures)
-}
-
-// isNews reports whether neither the witness nor the host of r has yet spoken against the proof.
-func (m *Monitor) isNews(f *family, r failure) bool {
-	host := func(r failure) netip.AddrPort { return m.door(m.ep.Source(r.host)) }
-	return !slices.ContainsFunc(f.failures, func(old failure) bool {
-		return old.witness.Position == r.witness.Position || host(old) == host(r)
-	})
 }

@@ -35,3 +35,7 @@ whether the node is open there. The code is in `nat/ports.go`.
 **Cost.** Such a node sends eight more probes when it learns its address, and one every 75 s. A node that is seen at its own port sends none.
 
 **Tests.** `TestAForwardedPortIsNoticedThoughTheNodeIsSeenAtAnother` and `TestLiarsWhoKnockAtThePortThatIsSeenCannotMoveANodeToAnother`.
+
+**The second try was undone.** Commit 57dafae4 had a member send to a client that had failed to get in, and count the failure only if the client got in then. That let [a closed node sign](../leads-breaking-reachability.md) behind a router that filters by host, which is worse than this bug.
+Treating the client as an acquaintance for as long as its datagrams arrived only put that off for half an hour, and kept a newly forwarded port from being noticed. So one-blocked-client and two-silent-clients are open, whatever is said above.
+`TestAClientThatWasKeptOutProvesNothingByKeepingTheRouterOpen` guards against the first of those faults.

@@ -19,3 +19,7 @@ It gets the same datagrams in both, and `TestAProofOfBeingReachableAges` require
 where otherwise a record is called saved on a receipt that no newcomer can use. A higher number only costs the liar more addresses. For a member that has never had a proof, one such liar is enough.
 
 **Tests.** `TestTwoClientsWhoWillNotKnockDoNotShutAProvenMember`. `TestClientsWhoKnockOnlyOnceTheyAreSentToDoNotShutAProvenMember` is expected to fail.
+
+**The second try was undone.** Commit 57dafae4 had a member send to a client that had failed to get in, and count the failure only if the client got in then. That let [a closed node sign](../leads-breaking-reachability.md) behind a router that filters by host, which is worse than this bug.
+Treating the client as an acquaintance for as long as its datagrams arrived only put that off for half an hour, and kept a newly forwarded port from being noticed. So one-blocked-client and two-silent-clients are open, whatever is said above.
+`TestAClientThatWasKeptOutProvesNothingByKeepingTheRouterOpen` guards against the first of those faults.

@@ -19,3 +19,5 @@ No cure has been tried for these. Their tests are in `internal/dht/known_seniors
 
 - **lone-order** (`keeping/one-survivor-loses-seniors`). A poll needs three voters. If one holder knows the order, each newcomer gives up after three polls and takes the order in which repair brought the owners. Believing the one voter would let a lone liar choose the order.
 - **library-seniors** (`keeping/shared-library-costs-seniors`). A newcomer may poll 256 keys at once, and then one in 10 s. Meanwhile it gives readers the order of repair, and newcomers outvote those who know. A cure needs an answer that says that its order is not known, which readers then leave out of the vote.
+
+**Cures for most of this are in commit 1ee065d8,** which is in the history although none of its files was taken, since the whole suite had not run on it. They are f8436f70, 40bd2fb9 and 248df069, and 3980e31c has their account. Cherry-pick them in that order.
