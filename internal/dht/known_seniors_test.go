@@ -80,7 +80,10 @@ func TestSeniorsKeepTheirPlacesIfMembersJoinAfterEarlierOwnersHaveExpired(t *tes
 	w.visit(35, 1, 10*time.Second)
 	seniors := w.visit(30, 1, time.Hour)
 	w.run(70 * time.Second)
-	w.showsLostSeniors("expired-seniors", seniors, 1, func() { w.join(23) })
+	w.join(23)
+	if w.nodes[0].pagesWithout(seniors, 1) > 0 {
+		t.Error("the first page lacks some of the oldest providers")
+	}
 }
 
 func TestSeniorsKeepTheirPlacesIfOneHolderKnowsTheirOrder(t *testing.T) {

@@ -408,7 +408,7 @@ func (r *Repairer) recalled(m *wire.Recall, n int) (copies []storage.Copy) {
 		if m.MaxAge > 0 {
 			from = r.env.Now().UnixMilli() - int64(m.MaxAge)
 		}
-		return r.server.Oldest(m.Point, from, n)
+		return r.server.OldestRepaired(r.env.Now(), m.Point, from, n)
 	}
 	for _, owner := range m.Owners {
 		if c, ok := r.server.Get(m.Point, owner); ok && len(copies) < n {

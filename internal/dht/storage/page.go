@@ -69,11 +69,21 @@ func (s *Store) withSpares(page []*Copy, now time.Time, p wire.Page, copies []Co
 }
 
 // Oldest returns up to n copies at point, live or not, of those first held at or after from. The one held longest comes first.
-func (s *Store) Oldest(point keyspace.Point, from int64, n int) (copies []Copy) {
+func (s *Store) Oldest(point keyspace.Point, from int64, n int) []Copy {
+	return s.oldest(point, n, func(c *Copy) bool { return c.Since >= from })
+}
+
+// OldestRepaired is Oldest without the copies that are over. Repair leaves those out, so a newcomer has none of them.
+func (s *Store) OldestRepaired(now time.Time, point keyspace.Point, from int64, n int) []Copy {
+	over := (&View{Clock: now}).over()
+	return s.oldest(point, n, func(c *Copy) bool { return c.Since >= from && c.Until > over })
+}
+
+func (s *Store) oldest(point keyspace.Point, n int, counts func(*Copy) bool) (copies []Copy) {
 	oldest, all := make(shortlist, 0, max(n, 0)), s.At(point)
 	s.glances += uint64(len(all))
 	for i := range all {
-		if c := (ranked{&all[i], uint64(all[i].Since)}); c.Since >= from && oldest.wants(c) {
+		if c := (ranked{&all[i], uint64(all[i].Since)}); counts(c.Copy) && oldest.wants(c) {
 			oldest = oldest.add(c)
 		}
 	}
