@@ -62,15 +62,29 @@ func (n *node) pagesWithout(seniors []identity.Key, keys int) (lacking int) {
 	return lacking
 }
 
-// showsLostSeniors expects a change of members to cost the seniors of some keys their places.
-func (w *world) showsLostSeniors(name string, seniors []identity.Key, keys int, change func()) {
+// costOf returns how many of the first pages of some keys lack seniors after a change of members.
+func (w *world) costOf(seniors []identity.Key, keys int, change func()) int {
 	w.Helper()
 	reader := w.nodes[0]
 	if reader.pagesWithout(seniors, keys) > 0 {
 		w.Fatal("the first pages lack seniors from the start")
 	}
 	change()
-	lacking := reader.pagesWithout(seniors, keys)
+	return reader.pagesWithout(seniors, keys)
+}
+
+// keepsSeniors expects a change of members to cost no senior its place.
+func (w *world) keepsSeniors(seniors []identity.Key, keys int, change func()) {
+	w.Helper()
+	if lacking := w.costOf(seniors, keys, change); lacking > 0 {
+		w.Errorf("%d of %d first pages lack some of the oldest providers", lacking, keys)
+	}
+}
+
+// showsLostSeniors expects a change of members to cost the seniors of some keys their places.
+func (w *world) showsLostSeniors(name string, seniors []identity.Key, keys int, change func()) {
+	w.Helper()
+	lacking := w.costOf(seniors, keys, change)
 	knownbug.Shows(w.T, name, lacking > 0, fmt.Sprintf("%d of %d first pages lack some of the oldest providers", lacking, keys))
 }
 
@@ -80,16 +94,13 @@ func TestSeniorsKeepTheirPlacesIfMembersJoinAfterEarlierOwnersHaveExpired(t *tes
 	w.visit(35, 1, 10*time.Second)
 	seniors := w.visit(30, 1, time.Hour)
 	w.run(70 * time.Second)
-	w.join(23)
-	if w.nodes[0].pagesWithout(seniors, 1) > 0 {
-		t.Error("the first page lacks some of the oldest providers")
-	}
+	w.keepsSeniors(seniors, 1, func() { w.join(23) })
 }
 
 func TestSeniorsKeepTheirPlacesIfOneHolderKnowsTheirOrder(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10)
-	w.showsLostSeniors("lone-order", w.visit(40, 1, time.Hour), 1, func() {
+	w.keepsSeniors(w.visit(40, 1, time.Hour), 1, func() {
 		kill(w.nodes[1:10])
 		for _, n := range w.nodes[1:10] {
 			n.restartOn(map[Entry]string{})

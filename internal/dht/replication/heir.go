@@ -28,7 +28,7 @@ const (
 	// maxInheriting is how many keys' polls are remembered, at least.
 	maxInheriting = 1024
 	// A poll decides nothing with fewer than leastVoters, unless there are no more members. After so many
-	// such polls of one key it seems that nobody knows, and the holder goes by its own order.
+	// such polls of one key it seems that nobody knows, and the holder goes by its own order, or by its giver's.
 	leastVoters, maxFailures = 3, 3
 )
 
@@ -221,6 +221,9 @@ type poll struct {
 	missed   []record.Tag
 	// short is as in a legacy.
 	short bool
+	// giver, if it is set, is the only one to ask. waits says that more may yet come to vote. See fallBack.
+	giver *wire.Contact
+	waits bool
 }
 
 func (h *heir) ask(p *poll) {
@@ -238,7 +241,11 @@ func (h *heir) ask(p *poll) {
 			asked = append(asked, h.bequeathers[i])
 		}
 	}
+	if p.giver != nil {
+		asked, p.wider = []wire.Contact{*p.giver}, true
+	}
 	var t tenures
+	var voters []wire.Contact
 	var asking *rpc.Fanout
 	answered := 0
 	finish := func() {
@@ -250,7 +257,7 @@ func (h *heir) ask(p *poll) {
 			p.wider = true
 			h.ask(p)
 		case t.voters < max(min(leastVoters, len(asked)), 1):
-			h.end(p, false)
+			h.fallBack(p, voters)
 		case 2*t.voters <= answered && p.firsthand:
 			h.end(p, false) // Liars always vote. A minority may be them, and is believed only where the peer has seen nothing itself.
 		default:
@@ -266,6 +273,7 @@ func (h *heir) ask(p *poll) {
 			}
 			if answered++; ok {
 				t.add(h.env.Now(), recalled.Tenures, recall.Limit)
+				voters = append(voters, c)
 			}
 		})
 	}
@@ -297,7 +305,9 @@ func (h *heir) holders(point keyspace.Point) (contacts []wire.Contact) {
 
 func (h *heir) conclude(p *poll, t *tenures) {
 	for _, c := range h.server.At(p.point) {
-		h.server.Trace(c.Place(), t.source(c.Place().Owner))
+		if p.giver == nil { // Repair brings no sources, so a giver has had no say in them.
+			h.server.Trace(c.Place(), t.source(c.Place().Owner))
+		}
 	}
 	if p.tracing != nil {
 		if p.tracing = p.tracing[min(len(p.tracing), p.limit):]; len(p.tracing) > 0 {
@@ -342,7 +352,12 @@ func (h *heir) end(p *poll, decided bool) {
 			key.next = h.env.Now().Add(repairGap)
 		}
 	}
-	if key.failures++; decided || key.failures == maxFailures {
+	tries := maxFailures
+	if p.waits {
+		tries *= 2
+	}
+	key.failures++
+	if decided || key.failures >= tries {
 		key.failures, key.traced = 0, p.began
 		if p.tracing == nil && !p.anchored && key.open.IsZero() {
 			key.open = h.env.Now().Add(newFor)

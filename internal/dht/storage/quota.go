@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternway/lanternway/internal/identity"
 	"github.com/lanternway/lanternway/internal/record"
 	"github.com/lanternway/lanternway/internal/wire"
 )
@@ -44,6 +45,9 @@ type payer uint32
 
 // shortTag is long enough, since a key that shares an honest one's must also solve the puzzle.
 func shortTag(tag record.Tag) uint32 { return uint32(tag >> 32) }
+
+// CameFrom reports whether a peer was the first to send c. At a key's first home, that is not kept on disk.
+func (c *Copy) CameFrom(peer identity.Key) bool { return c.Sender == shortTag(record.TagOf(peer)) }
 
 func (c *Copy) payer() payer  { return party{owner: c.owner, sender: c.Sender, home: c.Home}.payer() }
 func (b *Brief) payer() payer { return party{owner: b.owner, sender: b.sender, home: b.Home}.payer() }
