@@ -113,5 +113,16 @@ func TestSeniorsOfAMirroredLibraryKeepTheirPlacesWhenMembersJoin(t *testing.T) {
 	t.Parallel()
 	const keys = 400
 	w := newWorld(t, 9)
-	w.showsLostSeniors("library-seniors", w.visit(22, keys, time.Hour), keys, func() { w.join(14) })
+	w.keepsSeniors(w.visit(22, keys, time.Hour), keys, func() { w.join(14) })
+}
+
+func TestSeniorsOfAMirroredLibraryKeepTheirPlacesIfTheOldMembersLeaveSoonAfterOthersJoin(t *testing.T) {
+	t.Parallel()
+	const keys = 400
+	w := newWorld(t, 9)
+	w.showsLostSeniors("library-seniors", w.visit(22, keys, time.Hour), keys, func() {
+		w.join(14)
+		kill(w.nodes[1:9])
+		w.run(time.Minute)
+	})
 }

@@ -92,7 +92,15 @@ func (a *Answer) code(c *coder) {
 		a.Unsure, a.Lost, a.Current = unsure || further, unsure && further, !unsure && further
 	}
 	c.advice(&a.Advice)
-	number(c, &a.Lacks, 3)
+	const unorderedBit = 1 << 23 // A Get names too few owners for Lacks to need it.
+	lacks := a.Lacks &^ unorderedBit
+	if a.Unordered {
+		lacks |= unorderedBit
+	}
+	number(c, &lacks, 3)
+	if c.reading {
+		a.Lacks, a.Unordered = lacks&^unorderedBit, lacks&unorderedBit != 0
+	}
 	length(c, &a.Page)
 	length(c, &a.Others)
 	length(c, &a.Records)

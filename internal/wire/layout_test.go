@@ -114,3 +114,15 @@ func TestTheLongestRequestsOfRepairFitAndSurviveTheTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerKeepsUnorderedApartFromWhatItLacks(t *testing.T) {
+	for _, unordered := range []bool{false, true} {
+		sent, got := &Answer{Unordered: unordered, Lacks: 1<<MaxLimit - 1}, new(Answer)
+		var w coder
+		sent.code(&w)
+		got.code(&coder{buf: w.buf, reading: true})
+		if got.Unordered != unordered || got.Lacks != sent.Lacks {
+			t.Errorf("%+v came as %+v", sent, got)
+		}
+	}
+}

@@ -16,6 +16,9 @@ import (
 // most of some homes, and a reader cannot tell a lying minority from an honest one. So a minority is given what it
 // would need if it were the honest side, and more of it the likelier that is.
 
+// fewestKnowing is how many voters it takes to decide the seniors for the rest, as in a new holder's poll.
+const fewestKnowing = 3
+
 // A standing is why an owner has a right to a place. The page is filled in this order.
 type standing uint8
 
@@ -45,12 +48,16 @@ func (t *tally) ranked(now time.Time) []*owner {
 	for _, o := range t.owners {
 		o.places, o.listed, o.backers = o.places[:0], 0, 0
 	}
-	heeded := t.heeded()
+	heeded, guessing := t.heeded(), t.guessing()
 	for _, w := range t.witnesses {
 		for place, v := range w.claims[:w.onPage] {
 			if o := t.owner(v.Owner); w.keepsVoteFor(o, heeded) {
 				if o.listed = min(cmp.Or(o.listed, place+1), place+1); w.votes {
-					o.places = append(o.places, place+1)
+					given := place + 1
+					if guessing > 0 && w.unordered {
+						given = max(given, t.page.Limit)
+					}
+					o.places = append(o.places, given)
 				}
 				if place < w.backs {
 					o.backers++
@@ -61,13 +68,17 @@ func (t *tally) ranked(now time.Time) []*owner {
 	var owners []*owner
 	voters := t.voters()
 	turnout, narrow := t.turnout()
-	rivalVotes := t.rivalVotes(t.pages())
+	rivalVotes, knowingRivals := t.rivalVotes(t.pages()), t.rivalVotes(t.pages()-guessing)
 	for _, o := range t.owners {
 		// An owner that has been shown never leaves a later page, or that could grow when no round is left.
 		cameUp := o.listed > 0 || o.live(now) || (t.page.After > 0 && !o.best.IsZero())
 		if (t.page.Rank(o.tag) > t.page.After && cameUp) || t.isAbout(o) {
 			if owners = append(owners, o); t.page.After == 0 {
-				o.standing, o.priority = elect(o, turnout, rivalVotes, t.page)
+				o.standing, o.priority = elect(o, turnout-guessing, knowingRivals, t.page)
+				if guessing > 0 && o.standing >= common {
+					// The lottery takes a share of all voters, or liars could lower it by saying that they only guess.
+					o.standing, o.priority = elect(o, turnout, rivalVotes, t.page)
+				}
 				if narrow && o.standing == rare && slices.Contains(o.places, 1) {
 					// Those who abstain may be honest and new, and this the last holder's first owner.
 					o.standing = backed
@@ -84,6 +95,26 @@ func (t *tally) ranked(now time.Time) []*owner {
 			cmp.Compare(t.page.Rank(a.tag), t.page.Rank(b.tag)), cmp.Compare(a.tag, b.tag))
 	})
 	return owners
+}
+
+// guessing counts the voters who have no say in who the seniors are, since they have yet to learn the order. They give
+// each of their owners the last place. All keep their say unless fewestKnowing others have a full page, so that one
+// liar cannot choose the seniors of a home that is all new.
+func (t *tally) guessing() (n int) {
+	knowing := 0
+	for _, w := range t.witnesses {
+		switch {
+		case !w.votes || w.onPage == 0:
+		case w.unordered:
+			n++
+		case w.onPage >= t.page.Limit && !w.out:
+			knowing++
+		}
+	}
+	if knowing < fewestKnowing {
+		return 0
+	}
+	return n
 }
 
 // keepsVoteFor reports whether the place that w gives o counts.

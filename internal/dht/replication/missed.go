@@ -19,6 +19,17 @@ func (h *heir) anchored(point keyspace.Point) bool {
 	return (first == storage.Witnessed || first == storage.Placed) && h.knows(point)
 }
 
+// guesses reports whether the peer has only the order of repair at point, and would take that of any three voters.
+// One that has seen the first owner come does not say so, or liars could silence it by handing it an owner or two.
+func (h *heir) guesses(point keyspace.Point) bool {
+	if !unordered(h.server.At(point)) {
+		return false
+	}
+	key, _ := h.keys.Get(point)
+	first := h.firstArrival(point)
+	return first == storage.Handed || (first == storage.Astray && key.blind)
+}
+
 // goesLast reports whether a new owner that repair brings at point must simply be the youngest. Otherwise a poll can give it its place.
 func (h *heir) goesLast(point keyspace.Point) bool {
 	if !h.knows(point) {

@@ -162,3 +162,25 @@ func TestLiarsWhoseOwnersComeByRepairPassNobodyWhoWasThereBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHolderThatHasAKeyByRepairAloneTellsReadersThatItLacksTheOrder(t *testing.T) {
+	t.Parallel()
+	s := newScene(4)
+	holders, owners := s.settle(s.nodes), s.Scatter(30, rpctest.Anywhere)
+	first := owners[0].Sign(key, 0)
+	holders[0].store(first, storage.Replica)
+	holders[1].store(first, storage.Unsure)
+	holders[2].give(first)
+	s.Advance(time.Millisecond)
+	for i, h := range holders[:3] {
+		for _, owner := range owners[1:] {
+			h.give(owner.Sign(key, 0))
+		}
+		var answer *wire.Answer
+		q := &rpc.Inquiry{Room: wire.MaxDatagram, Reply: func(b wire.Body) { answer = b.(*wire.Answer) }}
+		h.server.ServeGet(q, &wire.Get{Point: s.point, Page: wire.Page{Limit: wire.MaxLimit}}, storage.Replica)
+		if answer.Unordered != (i == 2) {
+			t.Errorf("holder %d says that it lacks the order: %t", i, answer.Unordered)
+		}
+	}
+}
