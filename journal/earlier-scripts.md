@@ -10,7 +10,7 @@ All 126 cases of inputs that users of similar programs have reported passed ther
 
 | Script | Row in [docs/bugs.md](../docs/bugs.md) |
 |---|---|
-| `keeping/expired-owners-cost-seniors`, `one-survivor-loses-seniors`, `shared-library-costs-seniors` | expired-seniors, lone-order, library-seniors |
+| `keeping/expired-owners-cost-seniors`, `one-survivor-loses-seniors`, `shared-library-costs-seniors` | [Fixed since](bugs/pages/pg2-joins-cost-seniors.md), but for a part of library-seniors |
 | `programs/added-while-node-restarts-is-lost` | name-missed-at-restart. The file is now found |
 | `programs/rtorrent-seed-never-announces`, `returning-seeder-is-never-dialled` | The two rows of BT5 |
 | `reaching/one-blocked-client-ends-membership` | one-blocked-client |
